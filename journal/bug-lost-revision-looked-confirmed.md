@@ -14,7 +14,7 @@ found that confirming a barrier counts as seeing its revision, which the manual 
 
 **Cost.** One round trip for each new leader of a vouched cluster, also in a new process. A refused process needs a restart.
 
-**Limits.** A client before 0.5.0 [continues with its reads](bug-earlier-client-reads-after-lost-commit.md). Its barrier for a lost revision is refused with `FUTURE_REVISION`,
+**Limits.** A client before 0.5.0 continued with its reads; 0.6.0 refuses such a client. Its barrier for a lost revision is refused with `FUTURE_REVISION`,
 as before the skip; with `HISTORY_MISMATCH`, the first attempt, it retried until its timeout.
 
 **Tests.** `VouchRevisionTest`, `RevisionSkipTest.checkpointKeepsTheSkippedRange`, `DisasterRecoveryTest.mirrorDiscardsCommitsThatVouchingLost`.

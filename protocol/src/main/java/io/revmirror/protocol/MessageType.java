@@ -1,6 +1,7 @@
 package io.revmirror.protocol;
 
 import io.revmirror.engine.codec.ByteReader;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /**
@@ -9,4 +10,9 @@ import java.util.function.Function;
  * @param id the type byte of the frame, from 1 to 255; never reused for another message
  */
 public record MessageType<T extends Message>(
-    int id, Class<T> messageClass, Function<ByteReader, T> decoder) {}
+    int id, Class<T> messageClass, BiFunction<ByteReader, WireVersion, T> decoder) {
+  /** Creates the type of a message whose fields are the same in every version. */
+  public MessageType(int id, Class<T> messageClass, Function<ByteReader, T> decoder) {
+    this(id, messageClass, (reader, _) -> decoder.apply(reader));
+  }
+}

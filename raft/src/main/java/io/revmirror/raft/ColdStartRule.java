@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 
 /**
@@ -26,7 +25,6 @@ final class ColdStartRule {
   private boolean vouched;
   private long vouchTimeMillis;
   private VouchedLog vouchedLog = VouchedLog.NONE;
-  private IntPredicate runsCurrentVersion = _ -> false;
 
   ColdStartRule(int nodeId) {
     this.nodeId = nodeId;
@@ -77,28 +75,18 @@ final class ColdStartRule {
     vouchedLog = newVouchedLog;
   }
 
-  void setVersionCheck(IntPredicate newRunsCurrentVersion) {
-    runsCurrentVersion = newRunsCurrentVersion;
-  }
-
-  /**
-   * Returns the first entry of the leader that {@code votes} elected. Only an upgraded membership
-   * stores the minimum revision of a vouch, so that upgrade does not wait for the absent members.
-   */
+  /** Returns the first entry of the leader that {@code votes} elected. */
   Membership createFirstMembership(Ballot votes, Membership membership) {
     Map<Integer, Long> incarnationsById = votes.getIncarnationsById();
     Membership admitting = membership.withIncarnations(incarnationsById);
     if (!vouched) {
       return admitting;
     }
-    boolean canUpgrade =
-        incarnationsById.keySet().stream()
-            .allMatch(id -> id == nodeId || runsCurrentVersion.test(id));
     boolean hasIntactMajority =
         membership.hasMajority(
             id -> votes.hasGrant(id) && !votes.hasGrantWithLostData(id, membership));
-    return (canUpgrade ? admitting.withUpgraded(true) : admitting)
-        .withVouchedLog(hasIntactMajority ? vouchedLog : vouchedLog.withoutIntactMajority());
+    return admitting.withVouchedLog(
+        hasIntactMajority ? vouchedLog : vouchedLog.withoutIntactMajority());
   }
 
   /**

@@ -17,9 +17,9 @@ final class IdentityNames {
     namesById.remove(id);
   }
 
-  /** Returns whether {@code membership} can store names, and lacks the known one of a member. */
+  /** Returns whether {@code membership} lacks the known name of a member. */
   boolean hasNewName(Membership membership) {
-    if (namesById.isEmpty() || !membership.isUpgraded()) {
+    if (namesById.isEmpty()) {
       return false;
     }
     for (Member member : membership.members()) {

@@ -235,11 +235,10 @@ public final class RaftNode {
 
   /**
    * On a leader, sets {@link Membership#isUpgraded} once {@code runsCurrentVersion} holds for every
-   * other member and a membership change is possible. Call it periodically in every role, because
-   * the winner of a vouch does so too.
+   * other member and a membership change is possible. Call it periodically.
    */
   public void upgradeCluster(IntPredicate runsCurrentVersion) {
-    context.coldStart().setVersionCheck(runsCurrentVersion);
+
     if (role instanceof Leader leader && !getMembership().isUpgraded()) {
       new MembershipChanger(context, leader).upgradeCluster(runsCurrentVersion);
     }

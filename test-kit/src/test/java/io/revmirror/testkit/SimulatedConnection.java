@@ -176,7 +176,8 @@ final class SimulatedConnection implements Connection {
           Frame decoded =
               FrameCodec.readBody(
                   new ByteReader(
-                      frame, FrameCodec.PREFIX_BYTES, frame.length - FrameCodec.PREFIX_BYTES));
+                      frame, FrameCodec.PREFIX_BYTES, frame.length - FrameCodec.PREFIX_BYTES),
+                  peer.wireVersion);
           SimulationLog.findCurrent().ifPresent(log -> log.traceFrame(process.getHost(), decoded));
           peer.handler.onMessage(peer, decoded.requestId(), decoded.message());
         });

@@ -26,7 +26,7 @@ final class FieldEncoder {
 
   /** Returns null if {@code key} has no such segment after its first {@code prefixLength} bytes. */
   static byte @Nullable [] encodeSegment(
-      byte[] key, int prefixLength, IndexField.KeySegment field, IndexRules rules) {
+      byte[] key, int prefixLength, IndexField.KeySegment field) {
     byte[] segment = findSegment(key, prefixLength, field.segmentIndex());
     if (segment == null) {
       return null;
@@ -38,13 +38,12 @@ final class FieldEncoder {
       case BOOLEAN -> builder.appendBoolean(parseBoolean(segment, field)).build();
       case INSTANT ->
           encodeInstant(
-              () -> parseInstant(new String(segment, US_ASCII), rules),
+              () -> InstantFormat.parseInstant(new String(segment, US_ASCII)),
               "key segment " + field.segmentIndex());
     };
   }
 
-  static byte[] encodeScalar(
-      byte[] document, JsonValue value, IndexField.Json field, IndexRules rules) {
+  static byte[] encodeScalar(byte[] document, JsonValue value, IndexField.Json field) {
     if (field.type() == FieldType.STRING && value.token == JsonToken.VALUE_STRING) {
       return encodeString(document, value.offset, field);
     }
@@ -58,7 +57,7 @@ final class FieldEncoder {
     }
     if (field.type() == FieldType.INSTANT
         && (value.token == JsonToken.VALUE_STRING || value.token == JsonToken.VALUE_NUMBER_FLOAT)) {
-      return encodeInstant(() -> readInstant(document, value, rules), field.pointer());
+      return encodeInstant(() -> readInstant(document, value), field.pointer());
     }
     String expected = field.type().name().toLowerCase(Locale.ROOT);
     throw StrictJson.createTypeError(field.pointer(), value.token, expected);
@@ -86,14 +85,10 @@ final class FieldEncoder {
     }
   }
 
-  private static Instant parseInstant(String text, IndexRules rules) {
-    return rules == IndexRules.V0_3_0 ? Instant.parse(text) : InstantFormat.parseInstant(text);
-  }
-
-  private static Instant readInstant(byte[] document, JsonValue value, IndexRules rules) {
+  private static Instant readInstant(byte[] document, JsonValue value) {
     if (value.token == JsonToken.VALUE_STRING) {
-      return parseInstant(
-          StrictJson.parseFragment(document, value.offset, JsonParser::getText), rules);
+      return InstantFormat.parseInstant(
+          StrictJson.parseFragment(document, value.offset, JsonParser::getText));
     }
     String seconds = readNumberText(document, value.offset);
     if (seconds.length() > MAX_SECONDS_LENGTH) {

@@ -46,9 +46,9 @@ record FieldPath(int fieldIndex, IndexField.Json field, JsonPointer remaining) {
       List<byte[]> encodings) {
     if (path.matches()) {
       if (value.isArray()) {
-        value.children.forEach(element -> collectScalar(document, element, rules, encodings));
+        value.children.forEach(element -> collectScalar(document, element, encodings));
       } else {
-        collectScalar(document, value, rules, encodings);
+        collectScalar(document, value, encodings);
       }
     } else if (rules != IndexRules.LEGACY && value.isTraversedBy(path)) {
       value.children.forEach(element -> collectValues(document, element, path, rules, encodings));
@@ -62,10 +62,9 @@ record FieldPath(int fieldIndex, IndexField.Json field, JsonPointer remaining) {
     }
   }
 
-  private void collectScalar(
-      byte[] document, JsonValue value, IndexRules rules, List<byte[]> encodings) {
+  private void collectScalar(byte[] document, JsonValue value, List<byte[]> encodings) {
     if (value.token != JsonToken.VALUE_NULL) {
-      encodings.add(FieldEncoder.encodeScalar(document, value, field, rules));
+      encodings.add(FieldEncoder.encodeScalar(document, value, field));
     }
   }
 }

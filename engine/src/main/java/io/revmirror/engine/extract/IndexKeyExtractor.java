@@ -51,11 +51,6 @@ public final class IndexKeyExtractor {
     return extractKeys(row, isLegacy ? IndexRules.LEGACY : selectRules(row));
   }
 
-  /** Throws {@link InvalidValueException} if a node of version 0.3.0 cannot interpret the row. */
-  public void requireValidInVersion030(ParsedRow row) {
-    extractKeys(row, IndexRules.V0_3_0);
-  }
-
   /** Returns the keys under which the index holds a stored row. */
   public IndexKeyList extractStoredKeys(ParsedRow row) {
     IndexUpgrade upgrade = index.upgrade();
@@ -114,8 +109,7 @@ public final class IndexKeyExtractor {
     int pathIndex = 0;
     for (IndexField field : spec.fields()) {
       if (field instanceof IndexField.KeySegment segment) {
-        byte[] encoding =
-            FieldEncoder.encodeSegment(row.key(), spec.keyPrefix().length, segment, rules);
+        byte[] encoding = FieldEncoder.encodeSegment(row.key(), spec.keyPrefix().length, segment);
         valuesByField.add(encoding == null ? List.of() : List.of(encoding));
       } else {
         valuesByField.add(paths.get(pathIndex++).readValues(row.value(), parsed.getRoot(), rules));

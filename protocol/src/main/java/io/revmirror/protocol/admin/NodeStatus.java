@@ -2,7 +2,8 @@ package io.revmirror.protocol.admin;
 
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
-import io.revmirror.protocol.Message;
+import io.revmirror.protocol.VersionedMessage;
+import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.cluster.QuotaStatus;
 import io.revmirror.protocol.cluster.Topology;
 import java.util.ArrayList;
@@ -22,7 +23,7 @@ import java.util.UUID;
  * @param certificateExpiryMillis the wall-clock expiry of the node's certificate, or 0 if unknown
  * @param revokedNames the identities that the node refuses
  * @param seenNames the identities that have connected since the node started
- * @param timeMillis the node's wall clock, or 0 before 0.5.0
+ * @param timeMillis the node's wall clock
  */
 public record NodeStatus(
     UUID clusterId,
@@ -46,8 +47,8 @@ public record NodeStatus(
     List<String> revokedNames,
     List<String> seenNames,
     long timeMillis)
-    implements Message {
-  public static NodeStatus readFrom(ByteReader reader) {
+    implements VersionedMessage {
+  public static NodeStatus readFrom(ByteReader reader, WireVersion version) {
     UUID clusterId = reader.readUuid();
     int nodeId = reader.readVarInt();
     NodeRole role = reader.readEnum(NodeRole.values());
@@ -62,22 +63,18 @@ public record NodeStatus(
     List<HotEntryStatus> hotEntries = reader.readList(HotEntryStatus::readFrom);
 
     LogStatus log = LogStatus.readFrom(reader);
-    reader.readBoolean(); // See writeTo.
+    reader.readBoolean(); // Unused.
     mirrors.replaceAll(mirror -> mirror.withId(reader.readInt()));
     QuotaStatus quota = QuotaStatus.readFrom(reader);
     boolean writesRestricted = reader.readBoolean();
     int checkpointFailureCount = reader.readVarInt();
     long certificateExpiryMillis = reader.readVarLong();
     List<String> revokedNames = reader.readList(ByteReader::readString);
-    if (reader.hasRemaining()) {
-      reader.readEnum(UpgradeState.values()); // A 0.4.0 node reports the upgrade to 0.4.0 here.
-      indexes.replaceAll(index -> index.withEntryCount(reader.readLong()));
-    }
-    List<String> seenNames =
-        reader.hasRemaining() ? reader.readList(ByteReader::readString) : List.of();
-    UpgradeState upgrade =
-        reader.hasRemaining() ? reader.readEnum(UpgradeState.values()) : UpgradeState.OUTDATED;
-    long timeMillis = reader.hasRemaining() ? reader.readLong() : 0;
+    reader.readEnum(UpgradeState.values()); // Unused.
+    indexes.replaceAll(index -> index.withEntryCount(reader.readLong()));
+    List<String> seenNames = reader.readList(ByteReader::readString);
+    UpgradeState upgrade = reader.readEnum(UpgradeState.values());
+    long timeMillis = reader.readLong();
     return new NodeStatus(
         clusterId,
         nodeId,
@@ -92,7 +89,7 @@ public record NodeStatus(
         List.copyOf(indexes),
         hotEntries,
         log,
-        upgrade,
+        version == WireVersion.CURRENT ? upgrade : UpgradeState.OUTDATED,
         quota,
         writesRestricted,
         checkpointFailureCount,
@@ -108,7 +105,7 @@ public record NodeStatus(
   }
 
   @Override
-  public void writeTo(ByteWriter writer) {
+  public void writeTo(ByteWriter writer, WireVersion version) {
     writer.writeUuid(clusterId);
     writer.writeVarInt(nodeId);
     writer.writeEnum(role);
@@ -122,24 +119,16 @@ public record NodeStatus(
     writer.writeList(indexes, IndexStatus::writeTo);
     writer.writeList(hotEntries, HotEntryStatus::writeTo);
     log.writeTo(writer);
-    writer.writeBoolean(true); // Version 0.3.0 reads this as its own completed upgrade.
+    writer.writeBoolean(true); // Unused.
     mirrors.forEach(mirror -> writer.writeInt(mirror.id()));
     quota.writeTo(writer);
     writer.writeBoolean(writesRestricted);
     writer.writeVarInt(checkpointFailureCount);
     writer.writeVarLong(certificateExpiryMillis);
     writer.writeList(revokedNames, (name, output) -> output.writeString(name));
-  }
-
-  @Override
-  public void writeExtensionTo(ByteWriter writer) {
-    writer.writeEnum(upgrade);
+    writer.writeEnum(upgrade); // Unused.
     indexes.forEach(index -> writer.writeLong(index.entryCount()));
     writer.writeList(seenNames, (name, output) -> output.writeString(name));
-  }
-
-  @Override
-  public void writeSecondExtensionTo(ByteWriter writer) {
     writer.writeEnum(upgrade);
     writer.writeLong(timeMillis);
   }

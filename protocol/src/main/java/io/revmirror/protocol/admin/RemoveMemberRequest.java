@@ -7,22 +7,16 @@ import java.util.List;
 /**
  * Asks the leader to remove a member. Its id can never be used again.
  *
- * @param laggingIds the nodes that the client did not find caught up; empty before 0.5.0
+ * @param laggingIds the nodes that the client did not find caught up
  */
 public record RemoveMemberRequest(int nodeId, List<Integer> laggingIds) implements AdminRequest {
   public static RemoveMemberRequest readFrom(ByteReader reader) {
-    return new RemoveMemberRequest(
-        reader.readVarInt(),
-        reader.hasRemaining() ? reader.readList(ByteReader::readVarInt) : List.of());
+    return new RemoveMemberRequest(reader.readVarInt(), reader.readList(ByteReader::readVarInt));
   }
 
   @Override
   public void writeTo(ByteWriter writer) {
     writer.writeVarInt(nodeId);
-  }
-
-  @Override
-  public void writeSecondExtensionTo(ByteWriter writer) {
     writer.writeList(laggingIds, (id, output) -> output.writeVarInt(id));
   }
 }

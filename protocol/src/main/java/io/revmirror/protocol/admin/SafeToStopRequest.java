@@ -7,22 +7,16 @@ import java.util.List;
 /**
  * Asks the leader to confirm that a verified, current majority remains without {@code nodeId}.
  *
- * @param laggingIds the nodes that the client did not find caught up; empty before 0.5.0
+ * @param laggingIds the nodes that the client did not find caught up
  */
 public record SafeToStopRequest(int nodeId, List<Integer> laggingIds) implements AdminRequest {
   public static SafeToStopRequest readFrom(ByteReader reader) {
-    return new SafeToStopRequest(
-        reader.readVarInt(),
-        reader.hasRemaining() ? reader.readList(ByteReader::readVarInt) : List.of());
+    return new SafeToStopRequest(reader.readVarInt(), reader.readList(ByteReader::readVarInt));
   }
 
   @Override
   public void writeTo(ByteWriter writer) {
     writer.writeVarInt(nodeId);
-  }
-
-  @Override
-  public void writeSecondExtensionTo(ByteWriter writer) {
     writer.writeList(laggingIds, (id, output) -> output.writeVarInt(id));
   }
 }

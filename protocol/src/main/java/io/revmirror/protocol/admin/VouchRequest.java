@@ -19,9 +19,7 @@ public record VouchRequest(List<Integer> absentIds, long timeoutMillis) implemen
   }
 
   public static VouchRequest readFrom(ByteReader reader) {
-    return new VouchRequest(
-        reader.readList(ByteReader::readVarInt),
-        reader.hasRemaining() ? reader.readVarLong() : DEFAULT_TIMEOUT_MILLIS);
+    return new VouchRequest(reader.readList(ByteReader::readVarInt), reader.readVarLong());
   }
 
   public long getTimeoutNanos() {
@@ -31,10 +29,6 @@ public record VouchRequest(List<Integer> absentIds, long timeoutMillis) implemen
   @Override
   public void writeTo(ByteWriter writer) {
     writer.writeList(absentIds, (element, output) -> output.writeVarInt(element));
-  }
-
-  @Override
-  public void writeSecondExtensionTo(ByteWriter writer) {
     writer.writeVarLong(timeoutMillis);
   }
 }

@@ -26,17 +26,13 @@ public record ForwardedPayload(byte[] bytes, Token token, boolean isTokenExpired
         reader.readBytes(),
         new Token(reader.readVarLong(), reader.readLong()),
         reader.readBoolean(),
-        reader.hasRemaining() ? reader.readLong() : 0);
+        reader.readLong());
   }
 
   @Override
   public void writeTo(ByteWriter writer) {
     writer.writeBytes(bytes);
     writer.writeVarLong(token.term()).writeLong(token.issueNanos()).writeBoolean(isTokenExpired);
-  }
-
-  @Override
-  public void writeSecondExtensionTo(ByteWriter writer) {
     writer.writeLong(timeoutNanos);
   }
 }

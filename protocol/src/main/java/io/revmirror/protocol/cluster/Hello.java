@@ -4,11 +4,13 @@ import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.WireVersion;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The first request on every connection. The reply is {@link Welcome} or a failure.
+ * The first request on every connection. The reply is {@link Welcome} or a failure. Its fields
+ * never change, because every release must decode it to refuse {@code version}.
  *
  * @param clusterId the expected cluster, or null if the sender does not know it yet
  * @param nodeId the sending node, or 0 for a client
@@ -16,15 +18,15 @@ import org.jspecify.annotations.Nullable;
 public record Hello(int version, Kind kind, @Nullable UUID clusterId, int nodeId, String clientName)
     implements Message {
   /** The version of connections from clients. A node accepts each {@link WireVersion}. */
-  public static final int PROTOCOL_VERSION = 4;
+  public static final int PROTOCOL_VERSION = 5;
 
   /**
-   * The version of connections between store nodes. A node also accepts earlier ones until the
+   * The version of connections between store nodes. A node also accepts the previous one until the
    * cluster has been upgraded.
    */
-  public static final int PEER_PROTOCOL_VERSION = 5;
+  public static final int PEER_PROTOCOL_VERSION = 6;
 
-  /** The version of connections between mirrors. */
+  /** The version of connections between mirrors, whose messages are those of 0.5.0. */
   public static final int MIRROR_PROTOCOL_VERSION = 1;
 
   /** The purpose of a connection. */
@@ -45,19 +47,10 @@ public record Hello(int version, Kind kind, @Nullable UUID clusterId, int nodeId
     return new Hello(PEER_PROTOCOL_VERSION, Kind.PEER, clusterId, nodeId, "node-" + nodeId);
   }
 
-  /** Returns the current version of connections of this kind. */
-  public int getCurrentVersion() {
-    return switch (kind) {
-      case CLIENT -> PROTOCOL_VERSION;
-      case PEER -> PEER_PROTOCOL_VERSION;
-      case MIRROR -> MIRROR_PROTOCOL_VERSION;
-    };
-  }
-
   /** Returns the release that has {@link #version}, or null if it is not supported. */
   public @Nullable WireVersion findWireVersion() {
     for (WireVersion candidate : WireVersion.values()) {
-      if (withWireVersion(candidate).version == version) {
+      if (getProtocolVersion(candidate) == version) {
         return candidate;
       }
     }
@@ -65,13 +58,36 @@ public record Hello(int version, Kind kind, @Nullable UUID clusterId, int nodeId
   }
 
   public Hello withWireVersion(WireVersion wireVersion) {
+    return new Hello(getProtocolVersion(wireVersion), kind, clusterId, nodeId, clientName);
+  }
+
+  /** Names the release that introduced {@link #version} for connections to a node. */
+  public String describeRelease() {
+    List<String> releases =
+        kind == Kind.PEER
+            ? List.of("0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0")
+            : List.of("0.1.0 or 0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0");
+    return version >= 1 && version <= releases.size()
+        ? "release " + releases.get(version - 1)
+        : "an unknown release";
+  }
+
+  /** Returns whether {@link #version} belongs to a release after this one. */
+  public boolean isNewer() {
+    return version > getProtocolVersion(WireVersion.CURRENT);
+  }
+
+  private int getProtocolVersion(WireVersion wireVersion) {
     int age =
         switch (wireVersion) {
-          case V0_3_0 -> 2;
-          case V0_4_0 -> 1;
-          case V0_5_0 -> 0;
+          case V0_5_0 -> 1;
+          case V0_6_0 -> 0;
         };
-    return new Hello(getCurrentVersion() - age, kind, clusterId, nodeId, clientName);
+    return switch (kind) {
+      case CLIENT -> PROTOCOL_VERSION - age;
+      case PEER -> PEER_PROTOCOL_VERSION - age;
+      case MIRROR -> MIRROR_PROTOCOL_VERSION;
+    };
   }
 
   public static Hello readFrom(ByteReader reader) {

@@ -5,7 +5,8 @@ import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.engine.model.CommitOrigin;
 import io.revmirror.engine.model.TransactionId;
-import io.revmirror.protocol.Message;
+import io.revmirror.protocol.VersionedMessage;
+import io.revmirror.protocol.WireVersion;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param allowsDelayedReply whether the sender expects to see the commit in its stream, so that
  *     {@link Committed} may be delayed
  * @param reason see {@link CommitOrigin#reason}
- * @param admission null from a client of the previous version
+ * @param admission null in a request that bypasses the commit window; its two flags are then false
  * @param readsCatalog whether the creation, drop or change of state of any index after {@code
  *     readRevision} is a conflict
  * @param validatesOnlyRemovals whether the leader may ignore changes in {@code readRanges} that
@@ -44,7 +45,7 @@ public record CommitRequest(
     @Nullable Admission admission,
     boolean readsCatalog,
     boolean validatesOnlyRemovals)
-    implements Message {
+    implements VersionedMessage {
   /** Creates a request that has not read the catalog. */
   public CommitRequest(
       TransactionId transactionId,
@@ -97,23 +98,37 @@ public record CommitRequest(
         validatesOnlyRemovals);
   }
 
-  public static CommitRequest readFrom(ByteReader reader) {
+  public static CommitRequest readFrom(ByteReader reader, WireVersion version) {
+    TransactionId transactionId = TransactionId.readFrom(reader);
+    long acknowledgedSequence = reader.readVarLong();
+    List<Long> unresolvedSequences = reader.readList(ByteReader::readVarLong);
+    long readRevision = reader.readVarLong();
+    List<byte[]> readKeys = reader.readList(ByteReader::readBytes);
+    List<ReadRange> readRanges = reader.readList(ReadRange::readFrom);
+    List<Guard> guards = reader.readList(Guard::readFrom);
+    List<Write> writes = reader.readList(Write::readFrom);
+    long grantToken = reader.readVarLong();
+    boolean allowsDelayedReply = reader.readBoolean();
+    RetryTiming timing = RetryTiming.readFrom(reader);
+    String reason = readReason(reader);
+    boolean hasAdmission =
+        version.isAtLeast(WireVersion.V0_6_0) ? reader.readBoolean() : reader.hasRemaining();
     return new CommitRequest(
-        TransactionId.readFrom(reader),
-        reader.readVarLong(),
-        reader.readList(ByteReader::readVarLong),
-        reader.readVarLong(),
-        reader.readList(ByteReader::readBytes),
-        reader.readList(ReadRange::readFrom),
-        reader.readList(Guard::readFrom),
-        reader.readList(Write::readFrom),
-        reader.readVarLong(),
-        reader.readBoolean(),
-        RetryTiming.readFrom(reader),
-        readReason(reader),
-        reader.hasRemaining() ? Admission.readFrom(reader) : null,
-        reader.hasRemaining() && reader.readBoolean(),
-        reader.hasRemaining() && reader.readBoolean());
+        transactionId,
+        acknowledgedSequence,
+        unresolvedSequences,
+        readRevision,
+        readKeys,
+        readRanges,
+        guards,
+        writes,
+        grantToken,
+        allowsDelayedReply,
+        timing,
+        reason,
+        hasAdmission ? Admission.readFrom(reader) : null,
+        hasAdmission && reader.readBoolean(),
+        hasAdmission && reader.readBoolean());
   }
 
   private static String readReason(ByteReader reader) {
@@ -126,7 +141,7 @@ public record CommitRequest(
   }
 
   @Override
-  public void writeTo(ByteWriter writer) {
+  public void writeTo(ByteWriter writer, WireVersion version) {
     transactionId.writeTo(writer);
     writer
         .writeVarLong(acknowledgedSequence)
@@ -140,18 +155,11 @@ public record CommitRequest(
         .writeBoolean(allowsDelayedReply);
     timing.writeTo(writer);
     writer.writeString(reason);
-  }
-
-  @Override
-  public void writeExtensionTo(ByteWriter writer) {
+    if (version.isAtLeast(WireVersion.V0_6_0)) {
+      writer.writeBoolean(admission != null);
+    }
     if (admission != null) {
       admission.writeTo(writer);
-    }
-  }
-
-  @Override
-  public void writeSecondExtensionTo(ByteWriter writer) {
-    if (admission != null) {
       writer.writeBoolean(readsCatalog).writeBoolean(validatesOnlyRemovals);
     }
   }

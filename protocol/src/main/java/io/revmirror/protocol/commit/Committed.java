@@ -18,17 +18,12 @@ public record Committed(long revision, int deletedCount) implements Message {
   }
 
   public static Committed readFrom(ByteReader reader) {
-    return new Committed(
-        reader.readVarLong(), reader.hasRemaining() ? reader.readVarInt() - 1 : UNKNOWN_COUNT);
+    return new Committed(reader.readVarLong(), reader.readVarInt() - 1);
   }
 
   @Override
   public void writeTo(ByteWriter writer) {
     writer.writeVarLong(revision);
-  }
-
-  @Override
-  public void writeExtensionTo(ByteWriter writer) {
     writer.writeVarInt(deletedCount + 1);
   }
 }

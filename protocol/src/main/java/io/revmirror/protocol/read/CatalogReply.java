@@ -20,17 +20,13 @@ public record CatalogReply(
     return new CatalogReply(
         reader.readVarLong(),
         IndexCatalog.readFrom(reader),
-        reader.hasRemaining() ? reader.readList(IndexedPointer::readFrom) : List.of());
+        reader.readList(IndexedPointer::readFrom));
   }
 
   @Override
   public void writeTo(ByteWriter writer) {
     writer.writeVarLong(revision);
     catalog.writeTo(writer);
-  }
-
-  @Override
-  public void writeSecondExtensionTo(ByteWriter writer) {
     writer.writeList(hiddenIndexPointers, IndexedPointer::writeTo);
   }
 }

@@ -11,18 +11,12 @@ import java.util.List;
  */
 public record CatalogRequest(long viewId, List<String> memberNames) implements ViewRequest {
   public static CatalogRequest readFrom(ByteReader reader) {
-    return new CatalogRequest(
-        reader.readVarLong(),
-        reader.hasRemaining() ? reader.readList(ByteReader::readString) : List.of());
+    return new CatalogRequest(reader.readVarLong(), reader.readList(ByteReader::readString));
   }
 
   @Override
   public void writeTo(ByteWriter writer) {
     writer.writeVarLong(viewId);
-  }
-
-  @Override
-  public void writeSecondExtensionTo(ByteWriter writer) {
     writer.writeList(memberNames, (name, output) -> output.writeString(name));
   }
 }

@@ -22,18 +22,12 @@ public record DelayProbe(long revision, List<SkippedRange> skippedRanges) implem
   }
 
   public static DelayProbe readFrom(ByteReader reader) {
-    return new DelayProbe(
-        reader.readVarLong(),
-        reader.hasRemaining() ? reader.readList(SkippedRange::readFrom) : List.of());
+    return new DelayProbe(reader.readVarLong(), reader.readList(SkippedRange::readFrom));
   }
 
   @Override
   public void writeTo(ByteWriter writer) {
     writer.writeVarLong(revision);
-  }
-
-  @Override
-  public void writeSecondExtensionTo(ByteWriter writer) {
     writer.writeList(skippedRanges, SkippedRange::writeTo);
   }
 }

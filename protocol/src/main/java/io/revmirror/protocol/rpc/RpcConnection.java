@@ -1,6 +1,7 @@
 package io.revmirror.protocol.rpc;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.revmirror.protocol.Endpoint;
@@ -219,6 +220,7 @@ public final class RpcConnection {
   }
 
   private CompletableFuture<RpcConnection> performHandshake(Hello hello, long timeoutNanos) {
+    connection.setWireVersion(requireNonNullElse(hello.findWireVersion(), WireVersion.CURRENT));
     return call(hello, Welcome.class, timeoutNanos)
         .thenApply(reply -> acceptWelcome(hello, reply))
         .whenComplete(
@@ -237,7 +239,7 @@ public final class RpcConnection {
           Delivery.NOT_SENT,
           "the certificate of " + endpoint + " has role " + identity.role() + ", expected NODE");
     }
-    connection.setWireVersion(requireNonNull(hello.findWireVersion()));
+
     topology = reply.topology();
     welcome = reply;
     return this;

@@ -57,7 +57,7 @@ public interface Connection {
    */
   void moveTo(EventLoop loop, ConnectionHandler handler);
 
-  /** Omits the fields that {@code version} lacks from all later messages. */
+  /** Encodes and decodes all later messages with the fields that {@code version} has. */
   void setWireVersion(WireVersion version);
 
   /** Returns the version whose messages the other side knows. */

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.util.concurrent.FastThreadLocal;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.MalformedDataException;
+import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.wire.Frame;
 import io.revmirror.protocol.wire.FrameCodec;
 import java.io.IOException;
@@ -44,7 +45,7 @@ final class FrameAssembler {
   }
 
   /** Consumes {@code input} up to the end of a frame, or all of it and returns null. */
-  @Nullable Frame readFrame(ByteBuf input) throws IOException {
+  @Nullable Frame readFrame(ByteBuf input, WireVersion version) throws IOException {
     if (body == null) {
       if (!readPrefix(input)) {
         return null;
@@ -60,7 +61,7 @@ final class FrameAssembler {
     ByteReader reader = new ByteReader(body, 0, bodyBytes);
     discardFrame();
     maxBodyBytes = FrameCodec.MAX_BODY_BYTES;
-    return FrameCodec.readBody(reader);
+    return FrameCodec.readBody(reader, version);
   }
 
   boolean hasPartialBody() {

@@ -435,7 +435,7 @@ final class NettyConnection implements Connection {
       long nowNanos = System.nanoTime();
       backlog.recordInput(nowNanos);
       Frame frame;
-      while (!closing && (frame = assembler.readFrame(input)) != null) {
+      while (!closing && (frame = assembler.readFrame(input, getWireVersion())) != null) {
         if (!receivedFrame) {
           receivedFrame = true;
         }

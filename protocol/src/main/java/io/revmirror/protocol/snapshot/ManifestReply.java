@@ -20,11 +20,8 @@ public record ManifestReply(byte[] bytes, boolean isLeader, int omittedBytes, in
   }
 
   public static ManifestReply readFrom(ByteReader reader) {
-    byte[] bytes = reader.readBytes();
-    boolean isLeader = reader.readBoolean();
-    return reader.hasRemaining()
-        ? new ManifestReply(bytes, isLeader, reader.readVarInt(), reader.readInt())
-        : new ManifestReply(bytes, isLeader);
+    return new ManifestReply(
+        reader.readBytes(), reader.readBoolean(), reader.readVarInt(), reader.readInt());
   }
 
   public static int computeChecksum(byte[] attachment) {
@@ -36,10 +33,6 @@ public record ManifestReply(byte[] bytes, boolean isLeader, int omittedBytes, in
   @Override
   public void writeTo(ByteWriter writer) {
     writer.writeBytes(bytes).writeBoolean(isLeader);
-  }
-
-  @Override
-  public void writeSecondExtensionTo(ByteWriter writer) {
     writer.writeVarInt(omittedBytes).writeInt(omittedChecksum);
   }
 }

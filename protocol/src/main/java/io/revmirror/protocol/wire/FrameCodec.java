@@ -42,13 +42,7 @@ public final class FrameCodec {
     int frameOffset = writer.getSize();
     try {
       writer.writeInt(0).writeByte(MessageRegistry.getTypeId(message)).writeVarLong(requestId);
-      message.writeTo(writer);
-      if (version.isAtLeast(WireVersion.V0_4_0)) {
-        message.writeExtensionTo(writer);
-      }
-      if (version.isAtLeast(WireVersion.V0_5_0)) {
-        message.writeSecondExtensionTo(writer);
-      }
+      message.writeTo(writer, version);
       int bodyBytes = writer.getSize() - frameOffset - PREFIX_BYTES;
       if (bodyBytes > MAX_BODY_BYTES) {
         throw new FrameTooLargeException(message, bodyBytes);
@@ -66,12 +60,12 @@ public final class FrameCodec {
    *
    * @throws MalformedDataException if the body is not a valid message
    */
-  public static Frame readBody(ByteReader reader) {
+  public static Frame readBody(ByteReader reader, WireVersion version) {
     MessageType<?> type = MessageRegistry.getType(reader.readByte());
     long requestId = reader.readVarLong();
     reader.limitListElements(MAX_LIST_ELEMENTS);
     try {
-      Message message = type.decoder().apply(reader);
+      Message message = type.decoder().apply(reader, version);
       reader.requireEnd();
       return new Frame(requestId, message);
     } catch (IllegalArgumentException e) {

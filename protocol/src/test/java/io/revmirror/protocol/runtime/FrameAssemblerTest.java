@@ -30,7 +30,8 @@ class FrameAssemblerTest {
     FrameAssembler assembler = createAssembler(new Semaphore(Integer.MAX_VALUE));
     List<Frame> actual = new ArrayList<>();
     for (byte next : writer.toByteArray()) {
-      Optional.ofNullable(assembler.readFrame(Unpooled.wrappedBuffer(new byte[] {next})))
+      Optional.ofNullable(
+              assembler.readFrame(Unpooled.wrappedBuffer(new byte[] {next}), WireVersion.CURRENT))
           .ifPresent(actual::add);
     }
     assertThat(actual).isEqualTo(expected);
@@ -40,17 +41,20 @@ class FrameAssemblerTest {
   void boundsTheIncompleteFramesOfAllConnections() throws IOException {
     Semaphore budget = new Semaphore(1 << 20);
     FrameAssembler first = createAssembler(budget);
-    assertThat(first.readFrame(Unpooled.copyInt(1 << 20))).isNull();
+    assertThat(first.readFrame(Unpooled.copyInt(1 << 20), WireVersion.CURRENT)).isNull();
 
-    assertThatThrownBy(() -> createAssembler(budget).readFrame(Unpooled.copyInt(1 << 19)))
+    assertThatThrownBy(
+            () -> createAssembler(budget).readFrame(Unpooled.copyInt(1 << 19), WireVersion.CURRENT))
         .hasMessageContaining("budget");
     assertThat(
             createAssembler(budget)
-                .readFrame(Unpooled.copyInt(FrameAssembler.MAX_UNBUDGETED_BYTES)))
+                .readFrame(
+                    Unpooled.copyInt(FrameAssembler.MAX_UNBUDGETED_BYTES), WireVersion.CURRENT))
         .isNull();
 
     first.discardFrame();
-    assertThat(createAssembler(budget).readFrame(Unpooled.copyInt(1 << 20))).isNull();
+    assertThat(createAssembler(budget).readFrame(Unpooled.copyInt(1 << 20), WireVersion.CURRENT))
+        .isNull();
   }
 
   private static FrameAssembler createAssembler(Semaphore budget) {

@@ -76,7 +76,8 @@ class FrameCodecFuzzTest {
         byte[] canonical = encodeBody(frame);
         assertThat(canonical)
             .as("seed %d, iteration %d", type.id(), iteration)
-            .isEqualTo(encodeBody(FrameCodec.readBody(new ByteReader(canonical))));
+            .isEqualTo(
+                encodeBody(FrameCodec.readBody(new ByteReader(canonical), WireVersion.CURRENT)));
         if (corpus.size() < MAX_CORPUS_SIZE) {
           corpus.add(fields);
         }
@@ -112,7 +113,7 @@ class FrameCodecFuzzTest {
   private static byte[] trimUnusedBytes(MessageType<?> type, byte[] fields) {
     ByteReader reader = new ByteReader(fields);
     try {
-      requireNonNull(type.decoder().apply(reader));
+      requireNonNull(type.decoder().apply(reader, WireVersion.CURRENT));
       return Arrays.copyOf(fields, reader.getPosition());
     } catch (MalformedDataException | IllegalArgumentException e) {
       return fields;
@@ -121,7 +122,7 @@ class FrameCodecFuzzTest {
 
   private static Frame decodeOrNull(byte[] body) {
     try {
-      return FrameCodec.readBody(new ByteReader(body));
+      return FrameCodec.readBody(new ByteReader(body), WireVersion.CURRENT);
     } catch (MalformedDataException e) {
       return null;
     }

@@ -2,6 +2,7 @@ package io.revmirror.protocol.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.MessageType;
@@ -45,5 +46,20 @@ class WireFormatTest {
             "if the change breaks a released version, raise it in Hello; then copy %s to %s",
             ACTUAL_FILE, EXPECTED_FILE)
         .hasSameTextualContentAs(EXPECTED_FILE);
+  }
+
+  /** Never regenerate that file. Remove a line only together with its message type. */
+  @Test
+  void framesOf050AreDecodedAndEncodedAsIn050() throws IOException {
+    for (String line : Files.readAllLines(Path.of("src/test/resources/frames-0.5.0.txt"))) {
+      String expected = line.substring(line.indexOf(' ') + 1);
+      ByteReader reader = new ByteReader(HexFormat.of().parseHex(expected));
+      reader.skipBytes(FrameCodec.PREFIX_BYTES);
+      Frame frame = FrameCodec.readBody(reader, WireVersion.V0_5_0);
+      ByteWriter writer = new ByteWriter();
+      FrameCodec.writeFrame(writer, frame.requestId(), frame.message(), WireVersion.V0_5_0);
+
+      assertThat(HexFormat.of().formatHex(writer.toByteArray())).as(line).isEqualTo(expected);
+    }
   }
 }

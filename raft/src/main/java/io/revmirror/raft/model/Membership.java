@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  *     after such a membership may use other formats that this release introduced.
  * @param revokedNames the identities that nodes refuse, sorted
  * @param identityNamesById the name in the certificate with which each member last connected to a
- *     leader. Only an upgraded membership stores it.
- * @param vouchedLog the log of the last vouch. Only an upgraded membership stores it.
+ *     leader.
+ * @param vouchedLog the log of the last vouch.
  */
 public record Membership(
     List<Member> members,
@@ -42,11 +42,11 @@ public record Membership(
     List<String> revokedNames,
     Map<Integer, String> identityNamesById,
     VouchedLog vouchedLog) {
-  /** The format of 0.5.0. */
-  public static final int FORMAT_VERSION = 5;
+  /** The format of 0.6.0. */
+  public static final int FORMAT_VERSION = 6;
 
-  public static final int FORMAT_VERSION_OF_0_4_0 = 4;
-  public static final int FORMAT_VERSION_OF_0_3_0 = 3;
+  /** Written until every member has run 0.6.0. Memberships of earlier formats decode as this. */
+  public static final int FORMAT_VERSION_OF_0_5_0 = 5;
 
   /** The membership known to a node with an empty disk. */
   public static final Membership EMPTY = of(List.of()).withUpgraded(false);
@@ -206,16 +206,13 @@ public record Membership(
 
   /** Returns a membership of the current format, or else of the oldest that a node can write. */
   public Membership withUpgraded(boolean isUpgraded) {
-    return withFormatVersion(isUpgraded ? FORMAT_VERSION : FORMAT_VERSION_OF_0_3_0);
-  }
 
-  public Membership withFormatVersion(int newFormatVersion) {
     return new Membership(
         members,
         leavingId,
         removedIds,
         incarnationsById,
-        newFormatVersion,
+        isUpgraded ? FORMAT_VERSION : FORMAT_VERSION_OF_0_5_0,
         revokedNames,
         identityNamesById,
         vouchedLog);
@@ -293,11 +290,9 @@ public record Membership(
     incarnationsById.forEach((id, incarnation) -> buffer.putInt(id).putLong(incarnation));
     buffer.putInt(revokedNames.size());
     revokedNames.forEach(name -> writeString(buffer, name));
-    if (isUpgraded()) {
-      buffer.putInt(identityNamesById.size());
-      identityNamesById.forEach((id, name) -> writeString(buffer.putInt(id), name));
-      vouchedLog.writeTo(buffer);
-    }
+    buffer.putInt(identityNamesById.size());
+    identityNamesById.forEach((id, name) -> writeString(buffer.putInt(id), name));
+    vouchedLog.writeTo(buffer);
     return Arrays.copyOf(buffer.array(), buffer.position());
   }
 
@@ -328,10 +323,10 @@ public record Membership(
           leavingId,
           removedIds,
           version == FORMAT_VERSION_WITHOUT_INCARNATIONS ? Map.of() : readIncarnations(buffer),
-          Math.max(version, FORMAT_VERSION_OF_0_3_0),
+          Math.max(version, FORMAT_VERSION_OF_0_5_0),
           version > FORMAT_VERSION_WITHOUT_NAMES ? readNames(buffer) : List.of(),
-          version == FORMAT_VERSION ? readIdentityNames(buffer) : Map.of(),
-          version == FORMAT_VERSION ? VouchedLog.readFrom(buffer) : VouchedLog.NONE);
+          version >= FORMAT_VERSION_OF_0_5_0 ? readIdentityNames(buffer) : Map.of(),
+          version >= FORMAT_VERSION_OF_0_5_0 ? VouchedLog.readFrom(buffer) : VouchedLog.NONE);
     } catch (BufferUnderflowException e) {
       throw new IllegalArgumentException(
           "membership of " + bytes.length + " bytes is truncated", e);

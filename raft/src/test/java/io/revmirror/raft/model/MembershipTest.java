@@ -8,6 +8,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MembershipTest {
   private final Membership membership =
@@ -50,18 +52,30 @@ class MembershipTest {
   }
 
   @Test
-  void keepsVersion3UntilTheClusterIsUpgraded() {
-    Membership previous = membership.withRevokedNames(List.of("writer")).withUpgraded(false);
-    assertThat(previous.encode()[0]).isEqualTo((byte) 3);
+  void keepsVersion5UntilTheClusterIsUpgraded() {
+    Membership previous =
+        membership
+            .withRevokedNames(List.of("writer"))
+            .withIdentityNames(Map.of(1, "node-1"))
+            .withUpgraded(false);
+    assertThat(previous.encode()[0]).isEqualTo((byte) 5);
     assertThat(Membership.decode(previous.encode())).isEqualTo(previous);
   }
 
-  @Test
-  void keepsVersion4UntilTheClusterIsUpgraded() {
-    Membership previous = membership.withFormatVersion(Membership.FORMAT_VERSION_OF_0_4_0);
-    assertThat(previous.withoutMember(4).encode()[0]).isEqualTo((byte) 4);
-    assertThat(Membership.decode(previous.encode())).isEqualTo(previous);
-    assertThat(previous.isUpgraded()).isFalse();
+  @ParameterizedTest
+  @ValueSource(strings = {"03", "04"})
+  void decodesVersions3And4WithoutIdentityNames(String version) {
+    byte[] bytes =
+        HexFormat.of()
+            .parseHex(
+                version
+                    + "0000000100000007000000016101000000000000000000000000"
+                    + "000000010000000177");
+    assertThat(Membership.decode(bytes))
+        .isEqualTo(
+            Membership.of(List.of(new Member(7, "a", true)))
+                .withRevokedNames(List.of("w"))
+                .withUpgraded(false));
   }
 
   @Test

@@ -15,7 +15,6 @@ import io.revmirror.protocol.admin.TransferLeadershipRequest;
 import io.revmirror.protocol.admin.VerifyRequest;
 import io.revmirror.protocol.admin.VouchRequest;
 import io.revmirror.protocol.commit.Committed;
-import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.raft.RefusedException;
 import io.revmirror.server.consensus.CoreLoop;
 import io.revmirror.server.consensus.FailureReplies;
@@ -70,8 +69,8 @@ public final class AdminService {
   }
 
   /** Must be called before the handshake of {@code connection} is answered. */
-  public RequestFence createFence(Connection connection) {
-    return new RequestFence(driver.getHandle(), connection);
+  public RequestFence createFence() {
+    return new RequestFence(driver.getHandle());
   }
 
   /** Passes exactly one reply to {@code receiver}, unless the node stops. */

@@ -5,13 +5,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
-import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.admin.AddMemberRequest;
 import io.revmirror.protocol.admin.AdminRequest;
 import io.revmirror.protocol.admin.RemoveMemberRequest;
 import io.revmirror.protocol.admin.RevocationRequest;
 import io.revmirror.protocol.admin.VouchRequest;
-import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.server.consensus.RaftHandle;
 import java.util.function.Consumer;
 
@@ -27,13 +25,13 @@ public final class RequestFence {
   private static final long MAX_DELAY_NANOS = SECONDS.toNanos(2);
 
   private final RaftHandle raft;
-  private final Connection connection;
+
   private final long handshakeNanos;
   private final long membershipIndex;
 
-  RequestFence(RaftHandle raft, Connection connection) {
+  RequestFence(RaftHandle raft) {
     this.raft = raft;
-    this.connection = connection;
+
     handshakeNanos = raft.getContext().getNanoTime();
     membershipIndex = raft.getMembershipIndex();
   }
@@ -57,9 +55,6 @@ public final class RequestFence {
           new Failure(
               ErrorCode.UNAVAILABLE,
               "the request arrived too long after its connection opened, or after a membership change; repeat it"));
-      if (!connection.getWireVersion().isAtLeast(WireVersion.V0_5_0)) {
-        connection.close(); // An earlier client would repeat the request on the same connection.
-      }
     }
     return isOutdated;
   }

@@ -4,7 +4,6 @@ import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
-import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.admin.HotEntryStatus;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.Conflict;
@@ -225,11 +224,6 @@ public final class CommitPipeline {
   /** Returns the rows and index entries with the most recent conflicts, hottest first. */
   public List<HotEntryStatus> getHotEntries() {
     return hotEntries.listHottest();
-  }
-
-  /** See {@link PendingState#getClusterVersion}. */
-  public void setClusterVersion(WireVersion version) {
-    pending.setClusterVersion(version);
   }
 
   /** Refuses the commits of these identities, also those that are already queued. */

@@ -5,7 +5,6 @@ import io.revmirror.engine.batch.EtcdDeletion;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
-import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.Write;
 import io.revmirror.server.batch.Batcher;
@@ -46,8 +45,7 @@ final class EtcdDeletionWindow {
 
   /** Takes an accepted delete, before its own commit if it has one. */
   void recordDeletion(EtcdDeletion deletion) {
-    if (pending.getClusterVersion().isAtLeast(WireVersion.V0_5_0)
-        && batcher.addEtcdDeletion(deletion)) {
+    if (batcher.addEtcdDeletion(deletion)) {
       addEntry(deletion);
     }
   }

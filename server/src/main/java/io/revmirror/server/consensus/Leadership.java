@@ -101,7 +101,6 @@ public final class Leadership {
       openPipelineIfPublished();
     }
     if (pipeline != null) {
-      pipeline.setClusterVersion(RaftHandle.getClusterVersion(raft.getMembership()));
       pipeline.setRevokedNames(raft.getMembership().revokedNames());
       pipeline.setWriteRestriction(restriction);
       pipeline.setPaused(!raft.isAcceptingProposals());

@@ -173,18 +173,18 @@ final class PeerLink {
     }
   }
 
-  void tick(WireVersion clusterVersion) {
+  void tick(WireVersion minPeerVersion) {
     pendingConnections.forEach(PeerConnection::tick);
-    if (accepted != null && !accepted.getWireVersion().isAtLeast(clusterVersion)) {
+    if (accepted != null && !accepted.getWireVersion().isAtLeast(minPeerVersion)) {
       accepted.close();
     } else if (accepted != null) {
       accepted.tick();
     }
     // The peer may have been upgraded between its refusal and the next dial.
     WireVersion minVersion =
-        accepted != null && accepted.getWireVersion().isAtLeast(clusterVersion)
+        accepted != null && accepted.getWireVersion().isAtLeast(minPeerVersion)
             ? accepted.getWireVersion()
-            : clusterVersion;
+            : minPeerVersion;
     if (dialed != null && !dialed.getWireVersion().isAtLeast(minVersion)) {
       dialed.close();
     } else if (dialed != null) {

@@ -144,8 +144,8 @@ final class PeerLinks implements PeerConnection.Listener {
   }
 
   void tick() {
-    WireVersion clusterVersion = RaftHandle.getClusterVersion(raft.getMembership());
-    links.values().forEach(link -> link.tick(clusterVersion));
+    WireVersion minPeerVersion = RaftHandle.getMinPeerVersion(raft.getMembership());
+    links.values().forEach(link -> link.tick(minPeerVersion));
     links.values().removeIf(PeerLink::isUnused);
     if (!raft.getMembership().revokedNames().isEmpty()) {
       links.values().stream()
@@ -266,9 +266,7 @@ final class PeerLinks implements PeerConnection.Listener {
             lastPosition.index(),
             lastPosition.term()));
     connection.sendMessage(digestMonitor.createHeartbeat());
-    if (connection.getWireVersion().isAtLeast(WireVersion.V0_5_0)) {
-      quotaMonitor.createDetails().ifPresent(connection::sendMessage);
-    }
+    quotaMonitor.createDetails().ifPresent(connection::sendMessage);
     connection.sendMessage(quotaMonitor.createStatus());
   }
 

@@ -94,17 +94,13 @@ public final class RaftHandle {
     return isVerified;
   }
 
-  /** Returns the newest release that every member has run. */
-  public WireVersion getClusterVersion() {
-    return getClusterVersion(membership);
+  /** Returns the oldest version with which another node may connect. */
+  public WireVersion getMinPeerVersion() {
+    return getMinPeerVersion(membership);
   }
 
-  static WireVersion getClusterVersion(Membership membership) {
-    return switch (membership.formatVersion()) {
-      case Membership.FORMAT_VERSION_OF_0_3_0 -> WireVersion.V0_3_0;
-      case Membership.FORMAT_VERSION_OF_0_4_0 -> WireVersion.V0_4_0;
-      default -> WireVersion.CURRENT;
-    };
+  static WireVersion getMinPeerVersion(Membership membership) {
+    return membership.isUpgraded() ? WireVersion.CURRENT : WireVersion.CURRENT.getPrevious();
   }
 
   /** See {@link Membership#isUpgraded}. */

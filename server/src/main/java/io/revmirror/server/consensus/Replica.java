@@ -142,7 +142,7 @@ public final class Replica {
   void writeCheckpoint(boolean compactHistory) {
     context.coreLoop().checkThread();
     SnapshotMetadata metadata = raft.getSnapshotMetadata(appliedIndex);
-    Supplier<byte[]> attachment = state.captureAttachment(metadata.membership().isUpgraded());
+    Supplier<byte[]> attachment = state.captureAttachment();
     engineWriter.addBarrier(() -> submitCheckpoint(metadata, attachment, compactHistory));
   }
 

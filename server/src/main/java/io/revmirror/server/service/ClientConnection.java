@@ -76,7 +76,7 @@ final class ClientConnection {
     this.requester = Requester.of(clientId, connection.getIdentity());
     this.inFlight = inFlight;
     raft = store.getRaft();
-    fence = store.getAdmin().createFence(connection);
+    fence = store.getAdmin().createFence();
     probes = new ProbeTracker(store, connection, clientName, this::addStreamDemand);
     dispatcher = store.getCommitDispatcher();
     accessPolicy = new AccessPolicy(connection.getIdentity(), store::getCatalog);

@@ -56,14 +56,12 @@ public final class ConnectionAcceptor {
     if (revocation != null) {
       return revocation;
     }
-    WireVersion version = hello.findWireVersion();
-    if (version == null
-        || (hello.kind() != Hello.Kind.CLIENT
-            && !version.isAtLeast(store.getRaft().getClusterVersion()))) {
+    String versionRemedy = findVersionRemedy(hello, store.getRaft().getMinPeerVersion());
+    if (versionRemedy != null) {
       return new Failure(
           ErrorCode.UNSUPPORTED_VERSION,
-          "protocol version %d is not supported: node %d uses version %d; upgrade the older program"
-              .formatted(hello.version(), nodeId, hello.getCurrentVersion()));
+          "node %d does not support protocol version %d of %s; %s"
+              .formatted(nodeId, hello.version(), hello.describeRelease(), versionRemedy));
     }
     if ((hello.clusterId() != null || hello.kind() == Hello.Kind.PEER)
         && !store.getClusterId().equals(hello.clusterId())) {
@@ -83,6 +81,20 @@ public final class ConnectionAcceptor {
       case MIRROR ->
           new Failure(ErrorCode.INVALID_REQUEST, "this endpoint is a store node, not a mirror");
     };
+  }
+
+  /** Returns null if the version of {@code hello} is supported. */
+  private static @Nullable String findVersionRemedy(Hello hello, WireVersion minPeerVersion) {
+    WireVersion version = hello.findWireVersion();
+    if (hello.isNewer()) {
+      return "upgrade the nodes first";
+    }
+    if (hello.kind() != Hello.Kind.PEER) {
+      return version == null ? "upgrade this program to 0.5.0 or later" : null;
+    }
+    return version != null && version.isAtLeast(minPeerVersion)
+        ? null
+        : "upgrade node " + hello.nodeId() + " to 0.6.0";
   }
 
   private final class Handshake implements ConnectionHandler {

@@ -2,7 +2,6 @@ package io.revmirror.server.service;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.commit.Admission;
 import io.revmirror.protocol.commit.CommitWindow;
 import io.revmirror.protocol.runtime.Connection;
@@ -24,9 +23,7 @@ final class WindowAdvertiser {
   }
 
   void onConnected(long nowNanos) {
-    if (connection.getWireVersion().isAtLeast(WireVersion.V0_4_0)) {
-      advertiseWindow(advertised.size(), nowNanos);
-    }
+    advertiseWindow(advertised.size(), nowNanos);
   }
 
   /** The refusal of an expired request follows a new clock reading, which lets it be repeated. */

@@ -6,7 +6,6 @@ import io.revmirror.engine.batch.CommitAuthor;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
-import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.server.batch.Batcher;
@@ -153,11 +152,11 @@ public final class PendingSessions {
 
   /**
    * Fences {@code id} for a resolution. Without room for an outcome, it also fences the session's
-   * lower sequences that have none, which takes no space. Nodes before 0.5.0 cannot apply that.
+   * lower sequences that have none, which takes no space.
    */
   public void fenceWithinLimits(Session session, TransactionId id) {
     boolean hasRoom = !session.isFull() && table.getEncodedBytes() < MAX_TABLE_BYTES;
-    if (hasRoom || !pending.getClusterVersion().isAtLeast(WireVersion.V0_5_0)) {
+    if (hasRoom) {
       fence(id);
     } else {
       recordChange(SessionChange.Type.FENCE_THROUGH, id);

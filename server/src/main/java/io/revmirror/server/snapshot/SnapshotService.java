@@ -10,7 +10,6 @@ import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
-import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.EventLoop;
@@ -28,7 +27,6 @@ import io.revmirror.protocol.snapshot.ManifestRequest;
 import io.revmirror.protocol.snapshot.SnapshotRequest;
 import io.revmirror.protocol.transfer.BandwidthBudget;
 import io.revmirror.protocol.transfer.QueueMonitor;
-import io.revmirror.protocol.wire.FrameCodec;
 import io.revmirror.server.stream.RetentionHolds;
 import java.util.Arrays;
 import java.util.List;
@@ -156,25 +154,18 @@ public final class SnapshotService {
               + logIndex);
     }
     holds.renewHold(manifest.revision());
-    return createManifestReply(
-        isForNode ? manifest : manifest.withAttachment(new byte[0]), connection.getWireVersion());
+    return createManifestReply(isForNode ? manifest : manifest.withAttachment(new byte[0]));
   }
 
-  private Message createManifestReply(SnapshotManifest manifest, WireVersion version) {
+  private ManifestReply createManifestReply(SnapshotManifest manifest) {
     byte[] attachment = manifest.attachment();
-    if (attachment.length > ATTACHMENT_PART_BYTES && version.isAtLeast(WireVersion.V0_5_0)) {
-      return new ManifestReply(
-          manifest.withAttachment(new byte[0]).encode(),
-          isLeader,
-          attachment.length,
-          ManifestReply.computeChecksum(attachment));
-    }
-    return attachment.length < FrameCodec.MAX_BODY_BYTES
-        ? new ManifestReply(manifest.encode(), isLeader)
-        : new Failure(
-            ErrorCode.SNAPSHOT_UNAVAILABLE,
-            "the checkpoint has %d bytes of client sessions, which only version 0.5.0 or later can receive"
-                .formatted(attachment.length));
+    return attachment.length > ATTACHMENT_PART_BYTES
+        ? new ManifestReply(
+            manifest.withAttachment(new byte[0]).encode(),
+            isLeader,
+            attachment.length,
+            ManifestReply.computeChecksum(attachment))
+        : new ManifestReply(manifest.encode(), isLeader);
   }
 
   private Message findAttachmentPart(Identity identity, AttachmentRequest request) {

@@ -114,36 +114,28 @@ public final class ReplicatedState {
     }
   }
 
-  /**
-   * Captures the state that a checkpoint holds besides the engine's. Any thread may encode it.
-   *
-   * @param isClusterUpgraded whether only nodes of this version will read it
-   */
-  public Supplier<byte[]> captureAttachment(boolean isClusterUpgraded) {
+  /** Captures the state that a checkpoint holds besides the engine's. Any thread may encode it. */
+  public Supplier<byte[]> captureAttachment() {
     long capturedRevision = compactRevision;
     List<SkippedRange> capturedRanges = skippedRanges;
     List<EtcdDeletion> capturedDeletions = listUnrecordedDeletions();
     SessionTable copy = sessions.createCopy();
-    return () ->
-        encodeAttachment(
-            capturedRevision, copy, capturedRanges, capturedDeletions, isClusterUpgraded);
+    return () -> encodeAttachment(capturedRevision, copy, capturedRanges, capturedDeletions);
   }
 
   /** Returns the attachment of a restored cluster with {@code skippedRanges}. */
   public static byte[] createRestoredAttachment(List<SkippedRange> skippedRanges) {
-    return encodeAttachment(
-        0, new SessionTable(), skippedRanges, List.of(), /* isClusterUpgraded= */ true);
+    return encodeAttachment(0, new SessionTable(), skippedRanges, List.of());
   }
 
   private static byte[] encodeAttachment(
       long compactRevision,
       SessionTable sessions,
       List<SkippedRange> skippedRanges,
-      List<EtcdDeletion> deletions,
-      boolean isClusterUpgraded) {
+      List<EtcdDeletion> deletions) {
     ByteWriter writer = new ByteWriter().writeVarLong(compactRevision);
-    sessions.writeTo(writer, isClusterUpgraded);
-    // Only an upgraded or restored cluster fills these lists, which earlier versions refuse.
+    sessions.writeTo(writer);
+
     if (!skippedRanges.isEmpty() || !deletions.isEmpty()) {
       writer.writeList(skippedRanges, SkippedRange::writeTo);
       writer.writeList(deletions, EtcdDeletion::writeTo);

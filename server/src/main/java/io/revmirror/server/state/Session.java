@@ -114,37 +114,20 @@ public final class Session {
     }
   }
 
-  /** No version reads the clock of an outcome that is not retained. */
-  private static void writeOutcomeList(
-      ByteWriter writer, OutcomeTable revisions, @Nullable OutcomeTable clocks) {
-    writer.writeVarInt(revisions.getSize());
-    revisions.visitEntries(
-        (sequence, revision) -> {
-          writer.writeVarLong(sequence).writeVarLong(revision);
-          writer.writeVarLong(clocks == null ? 0 : clocks.findValue(sequence));
-          return true;
-        });
-  }
-
-  void writeTo(ByteWriter writer, int formatVersion) {
+  void writeTo(ByteWriter writer) {
     writer
         .writeLong(id)
         .writeLong(scopeId)
         .writeVarLong(openRevision)
         .writeVarLong(lastCommitRevision);
     writer.writeVarLong(watermark).writeVarLong(lastNoOpSequence).writeVarLong(lastActiveMillis);
-    if (formatVersion == SessionTable.FORMAT_VERSION) {
-      writer.writeVarLong(fencedSequence);
-      outcomes.writeTo(writer);
-      retainedOutcomes.writeTo(writer);
-      retentionClocks.writeTo(writer);
-    } else {
-      writeOutcomeList(writer, outcomes, null);
-      writeOutcomeList(writer, retainedOutcomes, retentionClocks);
-    }
+    writer.writeVarLong(fencedSequence);
+    outcomes.writeTo(writer);
+    retainedOutcomes.writeTo(writer);
+    retentionClocks.writeTo(writer);
   }
 
-  /** Returns at least the size that {@link #writeTo} writes in the current format. */
+  /** Returns at least the size that {@link #writeTo} writes . */
   int getEncodedBytes() {
     return HEADER_BYTES
         + outcomes.getEncodedBytes()

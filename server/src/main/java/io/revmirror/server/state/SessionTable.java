@@ -56,16 +56,14 @@ public final class SessionTable {
     return copy;
   }
 
-  /** Until {@code isClusterUpgraded}, it writes the larger format that earlier versions read. */
-  void writeTo(ByteWriter writer, boolean isClusterUpgraded) {
-    int version = isClusterUpgraded ? FORMAT_VERSION : FORMAT_VERSION_OF_0_4_0;
+  void writeTo(ByteWriter writer) {
     writer
-        .writeByte(version)
+        .writeByte(FORMAT_VERSION)
         .writeVarLong(clockMillis)
-        .writeList(sessions.values(), (session, output) -> session.writeTo(output, version));
+        .writeList(sessions.values(), Session::writeTo);
   }
 
-  /** Returns at least the size of the sessions in the current format. */
+  /** Returns at least the size of the sessions . */
   public long getEncodedBytes() {
     return encodedBytes;
   }

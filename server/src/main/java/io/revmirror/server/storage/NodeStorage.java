@@ -126,8 +126,7 @@ public final class NodeStorage {
             budget,
             threads.readers(),
             threads.loop(),
-            config.feedBufferBytes(),
-            requestCheckpoint);
+            config.feedBufferBytes());
     startFeed(feed, log.getIndex(), files.checkpoint());
     checkpointWriter =
         new CheckpointWriter(

@@ -19,7 +19,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -41,8 +40,7 @@ public final class ChangeFeed implements History {
   private final BandwidthBudget budget;
   private final Executor readers;
   private final EventLoop timerLoop;
-  private final Runnable checkpointRequester;
-  private final AtomicLong requestedCheckpointRevision = new AtomicLong();
+
   private final RecentBatches recentBatches;
   private final ExtentCache extents;
   private final List<SubscriberGroup> groups = new CopyOnWriteArrayList<>();
@@ -59,9 +57,8 @@ public final class ChangeFeed implements History {
       BandwidthBudget budget,
       Executor readers,
       EventLoop timerLoop,
-      long bufferBytes,
-      Runnable checkpointRequester) {
-    this.checkpointRequester = checkpointRequester;
+      long bufferBytes) {
+
     this.nanoClock = nanoClock;
     this.log = log;
     this.holds = holds;
@@ -134,8 +131,7 @@ public final class ChangeFeed implements History {
             this,
             group,
             request.revision(),
-            new ConnectionSubscriber(
-                connection, request, group.getCompressor(), isAuthorized, this::requireCheckpoint));
+            new ConnectionSubscriber(connection, request, group.getCompressor(), isAuthorized));
     Failure failure = checkRequest(request);
     connection.send(requestId, failure != null ? failure : new Subscribed());
     if (failure != null) {
@@ -249,14 +245,6 @@ public final class ChangeFeed implements History {
             + revision
             + " precedes the retained history, which starts at "
             + getOldestRevision());
-  }
-
-  /** Requests a checkpoint of at least {@code revision} once, unless there is one. */
-  private void requireCheckpoint(long revision) {
-    if (checkpointRevision < revision
-        && requestedCheckpointRevision.getAndAccumulate(revision, Math::max) < revision) {
-      checkpointRequester.run();
-    }
   }
 
   private void notifyCommitOwners(ChangeBatch batch) {

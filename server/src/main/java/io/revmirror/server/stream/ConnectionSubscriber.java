@@ -3,14 +3,12 @@ package io.revmirror.server.stream;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
-import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.stream.BatchFrame;
 import io.revmirror.protocol.stream.CompressedBatchFrame;
 import io.revmirror.protocol.stream.Subscribe;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Pushes batches to a mirror, after checking that each continues the mirror's history. */
@@ -19,7 +17,7 @@ final class ConnectionSubscriber implements BatchSubscriber {
   private final @Nullable FrameCompressor compressor;
   private final BooleanSupplier isAuthorized;
   private final boolean isReplica;
-  private final LongConsumer checkpointRequester;
+
   private long revision;
   private long historyHash;
   private boolean hasFailed;
@@ -31,9 +29,8 @@ final class ConnectionSubscriber implements BatchSubscriber {
       Connection connection,
       Subscribe request,
       FrameCompressor compressor,
-      BooleanSupplier isAuthorized,
-      LongConsumer checkpointRequester) {
-    this.checkpointRequester = checkpointRequester;
+      BooleanSupplier isAuthorized) {
+
     this.isAuthorized = isAuthorized;
     this.connection = connection;
     this.compressor = request.mode() == Subscribe.Mode.COMPRESSED_REPLICA ? compressor : null;
@@ -76,14 +73,6 @@ final class ConnectionSubscriber implements BatchSubscriber {
             : batch.skipsRevisions() && batch.getBaseRevision() != revision;
     if (isMismatch) {
       onFailure(createMismatchFailure(revision));
-      return;
-    }
-    if (batch.skipsRevisions() && !connection.getWireVersion().isAtLeast(WireVersion.V0_5_0)) {
-      checkpointRequester.accept(batch.getRevision()); // The client loads it in place of the batch.
-      onFailure(
-          new Failure(
-              ErrorCode.COMPACTED,
-              "a client before 0.5.0 cannot follow the vouch after revision " + revision));
       return;
     }
     revision = batch.getRevision();

@@ -6,7 +6,6 @@ import io.revmirror.engine.model.IndexUpgrade;
 import io.revmirror.engine.model.IndexUpgrade.Phase;
 import io.revmirror.engine.model.IndexViolation;
 import io.revmirror.protocol.ErrorCode;
-import io.revmirror.protocol.WireVersion;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -83,7 +82,7 @@ final class BackfillQueue {
    * Starts every upgrade first, because new writes follow the current rules only from then on.
    * Builds come next, because applications wait for them. Only they need {@code allowsGrowth}.
    */
-  @Nullable IndexDefinition findNextIndex(WireVersion clusterVersion, boolean allowsGrowth) {
+  @Nullable IndexDefinition findNextIndex(boolean allowsGrowth) {
     IndexDefinition next = null;
     for (IndexDefinition index : unfinishedIndexes) {
       if (!index.isReady() && !allowsGrowth) {
@@ -94,7 +93,7 @@ final class BackfillQueue {
           || (index.isReady() && !upgrade.equals(upgrade.updateEmptyJoinsViolation()))) {
         return index;
       }
-      if ((hasWork(index) || canAddEmptyJoins(index, clusterVersion))
+      if ((hasWork(index) || canAddEmptyJoins(index))
           && (next == null || (next.isReady() && !index.isReady()))) {
         next = index;
       }
@@ -102,12 +101,10 @@ final class BackfillQueue {
     return next;
   }
 
-  /** A leader of an earlier version would not remove those entries with their rows. */
-  static boolean canAddEmptyJoins(IndexDefinition index, WireVersion clusterVersion) {
+  static boolean canAddEmptyJoins(IndexDefinition index) {
     return index.isReady()
         && index.upgrade().phase() == Phase.COMPLETE
-        && index.upgrade().omitsEmptyJoins()
-        && clusterVersion.isAtLeast(WireVersion.V0_5_0);
+        && index.upgrade().omitsEmptyJoins();
   }
 
   private boolean hasWork(IndexDefinition index) {

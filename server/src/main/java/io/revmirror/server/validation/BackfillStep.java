@@ -50,9 +50,7 @@ public final class BackfillStep {
     if (index.upgrade().phase() == IndexUpgrade.Phase.PENDING) {
       // Nothing has read the index yet, so its build restarts under the current rules.
       IndexDefinition restarted =
-          pending.adaptToCluster(
-              IndexDefinition.ofBuilding(
-                  pending.getCatalog().nextIndexId(), spec, spec.keyPrefix()));
+          IndexDefinition.ofBuilding(pending.getCatalog().nextIndexId(), spec, spec.keyPrefix());
       return new ChangeSet(revision, List.of(), List.of(), new CatalogChange(index, restarted));
     }
     try {
@@ -78,7 +76,7 @@ public final class BackfillStep {
     for (byte[] indexKey : extractor.extractNewKeys(parser.openNewRow(row))) {
       scan.addMember(new MemberChange(index, indexKey, row.key(), 1));
     }
-    pending.requireValidOnEveryMember(index, row);
+
     long memberBytes = scan.getMemberBytes() - previousBytes;
     if (memberBytes > maxCommitBytes) {
       throw new CommitException(

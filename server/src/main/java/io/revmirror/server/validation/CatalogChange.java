@@ -38,9 +38,7 @@ public record CatalogChange(@Nullable IndexDefinition dropped, @Nullable IndexDe
               .formatted(spec.name(), Limits.MAX_INDEX_COUNT));
     }
     return new CatalogChange(
-        existing,
-        pending.adaptToCluster(
-            IndexDefinition.ofBuilding(catalog.nextIndexId(), spec, spec.keyPrefix())));
+        existing, IndexDefinition.ofBuilding(catalog.nextIndexId(), spec, spec.keyPrefix()));
   }
 
   static CatalogChange ofDrop(IndexCatalog catalog, String name) {

@@ -71,8 +71,7 @@ public final class Evaluation {
 
   /** Checks a bounded part of the commits since the snapshot. */
   public Validity checkValidity() {
-    if (failure instanceof ViewExpiredException
-        || snapshot.getClusterVersion() != pending.getClusterVersion()) {
+    if (failure instanceof ViewExpiredException) {
       return Validity.OUTDATED;
     }
     int checkedCount = 0;

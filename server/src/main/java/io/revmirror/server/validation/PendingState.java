@@ -6,19 +6,11 @@ import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.RowReader;
 import io.revmirror.engine.ViewExpiredException;
-import io.revmirror.engine.extract.IndexKeyExtractor;
-import io.revmirror.engine.extract.InvalidValueException;
-import io.revmirror.engine.extract.RowParser;
-import io.revmirror.engine.model.FieldType;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.IndexDefinition;
-import io.revmirror.engine.model.IndexSpec;
-import io.revmirror.engine.model.IndexState;
 import io.revmirror.engine.model.IndexTrees;
 import io.revmirror.engine.model.KeyRange;
-import io.revmirror.engine.model.StoredRow;
 import io.revmirror.protocol.ErrorCode;
-import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.read.SkippedRange;
 import io.revmirror.server.index.IndexDeriver;
 import io.revmirror.server.index.MemberChange;
@@ -57,7 +49,7 @@ public final class PendingState {
   private IndexDeriver deriver;
   private @Nullable EngineView view;
   private Consumer<ChangeSet> commitObserver = _ -> {};
-  private WireVersion clusterVersion = WireVersion.CURRENT;
+
   private List<String> revokedNames = List.of();
   private List<SkippedRange> skippedRanges = List.of();
   private final HeadroomUsage headroomUsage = new HeadroomUsage();
@@ -89,7 +81,7 @@ public final class PendingState {
     this.updateWindow = source.updateWindow;
     this.memberWindow = source.memberWindow;
     this.backfillQueue = source.backfillQueue.createSnapshot();
-    this.clusterVersion = source.clusterVersion;
+
     this.writeRestriction = source.writeRestriction;
     this.skippedRanges = source.skippedRanges;
   }
@@ -107,11 +99,6 @@ public final class PendingState {
     return engine.getRevision();
   }
 
-  /** Returns the newest release whose formats the next batch may use. */
-  public WireVersion getClusterVersion() {
-    return clusterVersion;
-  }
-
   public boolean isRevoked(String identityName) {
     return Collections.binarySearch(revokedNames, identityName) >= 0;
   }
@@ -126,10 +113,6 @@ public final class PendingState {
 
   public void setSkippedRanges(List<SkippedRange> ranges) {
     skippedRanges = ranges;
-  }
-
-  public void setClusterVersion(WireVersion version) {
-    clusterVersion = version;
   }
 
   public WriteRestriction getWriteRestriction() {
@@ -185,47 +168,12 @@ public final class PendingState {
 
   /** Returns the index that needs the next {@link BackfillStep}, or null if none does. */
   public @Nullable IndexDefinition findIndexToBackfill() {
-    return backfillQueue.findNextIndex(clusterVersion, writeRestriction.allowsGrowth());
-  }
-
-  /** Makes an index whose build or upgrade starts follow the rules that every member knows. */
-  IndexDefinition adaptToCluster(IndexDefinition index) {
-    return index.withUpgrade(
-        index
-            .upgrade()
-            .withOmitsEmptyJoins(
-                index.spec().canHaveEmptyJoins() && !clusterVersion.isAtLeast(WireVersion.V0_5_0)));
+    return backfillQueue.findNextIndex(writeRestriction.allowsGrowth());
   }
 
   /** Throws a {@link CommitException} if the indexes cannot accept a row of {@code commit} yet. */
   void requireIndexableRows(ChangeSet commit) {
     backfillQueue.requireRepairedUniqueIndexes(commit);
-    if (clusterVersion == WireVersion.V0_3_0) {
-      for (RowChange change : commit.rowChanges()) {
-        if (change.row() != null) {
-          catalog.definitions().forEach(index -> requireValidOnEveryMember(index, change.row()));
-        }
-      }
-    }
-  }
-
-  /** A leader of 0.3.0 can neither change nor delete a row with an instant that it cannot parse. */
-  void requireValidOnEveryMember(IndexDefinition index, StoredRow row) {
-    IndexSpec spec = index.spec();
-    if (clusterVersion == WireVersion.V0_3_0
-        && index.state() != IndexState.FAILED
-        && spec.coversKey(row.key())
-        && spec.fields().stream().anyMatch(field -> field.type() == FieldType.INSTANT)) {
-      try {
-        new IndexKeyExtractor(index)
-            .requireValidInVersion030(new RowParser(List.of(spec)).openNewRow(row));
-      } catch (InvalidValueException e) {
-        throw new CommitException(
-            ErrorCode.INVALID_VALUE,
-            e.getMessage()
-                + "; until the upgrade from 0.3.0 completes, it needs seconds and Z or an offset with a colon");
-      }
-    }
   }
 
   /** Returns a revision after which no index was created or dropped, or changed its state. */

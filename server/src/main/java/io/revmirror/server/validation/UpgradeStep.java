@@ -37,15 +37,13 @@ final class UpgradeStep {
     isFirstStep = stored.upgrade().phase() == Phase.PENDING;
     index =
         isFirstStep
-            ? pending.adaptToCluster(
-                stored.withProgress(
-                    stored.spec().keyPrefix(),
-                    new IndexUpgrade(
-                        Phase.REPAIRING, pending.getRevision(), false, List.of(), false)))
+            ? stored.withProgress(
+                stored.spec().keyPrefix(),
+                new IndexUpgrade(Phase.REPAIRING, pending.getRevision(), false, List.of(), false))
             : stored;
     parser = new RowParser(List.of(index.spec()));
     extractor = new IndexKeyExtractor(index);
-    addsEmptyJoins = BackfillQueue.canAddEmptyJoins(index, pending.getClusterVersion());
+    addsEmptyJoins = BackfillQueue.canAddEmptyJoins(index);
     repairedExtractor =
         addsEmptyJoins
             ? new IndexKeyExtractor(index.withUpgrade(index.upgrade().withOmitsEmptyJoins(false)))

@@ -9,6 +9,7 @@ import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.store.OffHeapEngine;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.Conflict;
 import io.revmirror.protocol.commit.OpenSession;
@@ -161,7 +162,8 @@ public final class WritePathWarmUp {
   private @Nullable PreparedWrites decodeAndPrepare(CommitRequest request) {
     ByteWriter writer = new ByteWriter();
     request.writeTo(writer);
-    CommitRequest decoded = CommitRequest.readFrom(new ByteReader(writer.toByteArray()));
+    CommitRequest decoded =
+        CommitRequest.readFrom(new ByteReader(writer.toByteArray()), WireVersion.CURRENT);
     return preparer.prepareWrites(engine, decoded);
   }
 

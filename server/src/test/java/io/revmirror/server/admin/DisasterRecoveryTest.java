@@ -16,12 +16,10 @@ import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.Success;
-import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.admin.StatusRequest;
 import io.revmirror.protocol.admin.VouchRequest;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.cluster.Topology;
-import io.revmirror.protocol.snapshot.ManifestRequest;
 import io.revmirror.protocol.stream.BatchFrame;
 import io.revmirror.protocol.stream.Subscribe;
 import io.revmirror.server.NodeConfig;
@@ -226,15 +224,6 @@ class DisasterRecoveryTest {
     assertThat(receiveFirstPush(hello, revision)).isInstanceOf(BatchFrame.class);
     assertThat(((Failure) receiveFirstPush(hello, revision + 1)).code())
         .isEqualTo(ErrorCode.HISTORY_MISMATCH);
-    assertThat(
-            ((Failure) receiveFirstPush(hello.withWireVersion(WireVersion.V0_4_0), revision))
-                .code())
-        .isEqualTo(ErrorCode.COMPACTED);
-    try (RawClient client = new RawClient(cluster.getEndpoints().getFirst())) {
-      await()
-          .atMost(TIMEOUT)
-          .until(() -> client.getErrorCode(new ManifestRequest(revision + 1, 0)) == null);
-    }
   }
 
   private Message receiveFirstPush(Hello hello, long afterRevision) {

@@ -8,8 +8,6 @@ import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.protocol.ErrorCode;
-import io.revmirror.protocol.WireVersion;
-import io.revmirror.server.state.BatchMetadata;
 import io.revmirror.server.state.EtcdDeletionSet;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -118,15 +116,6 @@ class EtcdDeletionTest {
     ByteReader value =
         new ByteReader(cursor.getBuffer(), cursor.getValueOffset(), cursor.getValueLength());
     assertThat(KeyRange.readFrom(value).isEmpty()).isTrue();
-  }
-
-  @Test
-  void batchHasNoDeletionWhileAMemberCannotDecodeIt() {
-    leader.setClusterVersion(WireVersion.V0_4_0);
-    submitDeletions(List.of("ann"));
-    leader.commitAll();
-
-    assertThat(BatchMetadata.decode(leader.getLastBatch()).etcdDeletions()).isEmpty();
   }
 
   private void submitDeletions(List<String> keys) {

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.engine.batch.ChangeBatchBuilder;
-import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.engine.extract.IndexKeyExtractor;
+import io.revmirror.engine.extract.ParsedRow;
+import io.revmirror.engine.extract.RowParser;
 import io.revmirror.engine.model.FieldType;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexField;
@@ -12,25 +14,29 @@ import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.IndexState;
 import io.revmirror.engine.model.IndexUpgrade;
 import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.StoredRow;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
-import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.commit.Guard;
 import io.revmirror.protocol.commit.Write;
 import io.revmirror.server.index.IndexVerifier;
+import io.revmirror.server.index.MemberChange;
 import io.revmirror.server.state.BatchMark;
 import io.revmirror.server.state.BatchMetadata;
+import io.revmirror.server.validation.CatalogChange;
+import io.revmirror.server.validation.ChangeSet;
 import io.revmirror.server.validation.WriteRestriction;
 import java.time.Duration;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Indexes follow the rules that every member knows, and are repaired after the upgrade. */
+/** An index that was stored without its empty joins is repaired by the next leader. */
 class MixedVersionIndexTest {
   private static final int ROW_COUNT = 3000;
   private static final IndexSpec BY_USER =
@@ -65,63 +71,26 @@ class MixedVersionIndexTest {
   }
 
   @Test
-  void indexOfAMixedClusterIsStoredAsIn040AndDoesNotAnswer() {
-    leader.setClusterVersion(WireVersion.V0_4_0);
-    createIndex(BY_USER);
-    long revision = session.beginTransaction().putRow("g/ann/1", VALUES.getFirst()).expectCommit();
-    IndexDefinition built = getIndex();
-    leader.changeLeader(0);
-    leader.commitAll();
+  void storedIndexDoesNotAnswerUntilItIsRepaired() {
+    inheritIndex(ROW_COUNT, index -> "g/ann/" + index, _ -> VALUES.getFirst());
+    assertThat(getIndex().getQueryState()).isEqualTo(IndexState.BUILDING);
 
-    ByteWriter writer = new ByteWriter();
-    getIndex().writeTo(writer);
-    String message =
-        HexFormat.of().formatHex("the index may omit rows with empty arrays".getBytes(UTF_8));
-    assertThat(HexFormat.of().formatHex(writer.toByteArray()))
-        .endsWith("013103000001000029" + message + "0000");
-    assertThat(getIndex()).isEqualTo(built);
-    assertThat(countMembers()).isZero();
-    // A new leader checks the listed violations once.
-    assertThat(leader.getView().getRevision()).isEqualTo(revision + 1);
-    createGuardedWrite(0).expectFailure(ErrorCode.INDEX_NOT_READY);
-  }
+    for (int step = 0; step < 100 && getIndex().upgrade().omitsEmptyJoins(); step++) {
+      leader.advanceTime(Duration.ofMillis(20));
+      leader.commitAll();
+    }
 
-  @Test
-  void newLeaderListsAViolationThatStopsTheQueriesOf040Mirrors() {
-    leader.setClusterVersion(WireVersion.V0_4_0);
-    leader.inheritBatch(
-        new ChangeBatchBuilder(1, 0)
-            .beginCommit(TransactionId.NONE)
-            .putIndex(
-                IndexDefinition.ofReady(1, BY_USER)
-                    .withUpgrade(IndexUpgrade.NONE.withOmitsEmptyJoins(true)))
-            .endCommit()
-            .build(new BatchMetadata(0, BatchMark.NONE, 0, List.of()).encode(new byte[0])));
-    leader.commitAll();
-
-    IndexDefinition asIn040 =
-        getIndex().withUpgrade(getIndex().upgrade().withOmitsEmptyJoins(false));
-    assertThat(asIn040.getQueryState()).isEqualTo(IndexState.BUILDING);
-
-    leader.setClusterVersion(WireVersion.CURRENT);
-    session.beginTransaction().putRow("other", "").expectCommit();
     assertThat(getIndex().upgrade()).isEqualTo(IndexUpgrade.NONE);
+    assertThat(countMembers()).isEqualTo(ROW_COUNT);
   }
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4})
   void repairRacingWritesAndLeaderChangesAddsEveryRow(long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    leader.setClusterVersion(WireVersion.V0_4_0);
-    createIndex(BY_USER);
-    TestTransaction load = session.beginTransaction();
-    for (int index = 0; index < ROW_COUNT; index++) {
-      load.putRow("g/ann/" + index, VALUES.get(index % VALUES.size()));
-    }
-    load.putRow("a", "not covered").expectCommit();
+    inheritIndex(ROW_COUNT, index -> "g/ann/" + index, index -> VALUES.get(index % VALUES.size()));
     assertThat(countMembers()).isEqualTo(ROW_COUNT / 2);
 
-    leader.setClusterVersion(WireVersion.CURRENT);
     for (int step = 0; getIndex().getQueryState() != IndexState.READY; step++) {
       assertThat(step).isLessThan(1000);
       TestTransaction update = session.beginTransaction();
@@ -146,21 +115,17 @@ class MixedVersionIndexTest {
 
   @Test
   void buildThatWaitsAtAQuotaDoesNotDelayTheRepair() {
-    leader.setClusterVersion(WireVersion.V0_4_0);
-    createIndex(BY_USER);
-    TestTransaction load = session.beginTransaction();
-    for (int index = 0; index < ROW_COUNT; index++) {
-      load.putRow("g/ann/" + index, "{}");
-    }
-    load.expectCommit();
     leader.setEvaluationTime(Duration.ofSeconds(1));
-    var _ = session.beginTransaction().addWrite(new Write.CreateIndex(BY_EXPIRY)).submit();
-    leader.commitNext();
-    leader.changeLeader(0);
+
+    inheritIndex(
+        ROW_COUNT,
+        index -> "g/ann/" + index,
+        _ -> "{}",
+        IndexDefinition.ofBuilding(2, BY_EXPIRY, BY_EXPIRY.keyPrefix()));
     leader.getPipeline().setWriteRestriction(new WriteRestriction("full", 0, 0, 0));
     leader.setEvaluationTime(Duration.ZERO);
+    leader.advanceTime(Duration.ofSeconds(1));
 
-    leader.setClusterVersion(WireVersion.CURRENT);
     session.beginTransaction().deleteRow("other").expectCommit();
     assertThat(leader.getView().getCatalog().findByName(BY_EXPIRY.name()).state())
         .isEqualTo(IndexState.BUILDING);
@@ -170,35 +135,51 @@ class MixedVersionIndexTest {
   @Test
   void rowWhoseEmptyJoinIsTooLongIsNamedAndCanBeDeleted() {
     String key = "g/" + "k".repeat(4090);
-    leader.setClusterVersion(WireVersion.V0_4_0);
-    createIndex(BY_USER);
-    session.beginTransaction().putRow(key, VALUES.getFirst()).expectCommit();
+    inheritIndex(1, _ -> key, _ -> VALUES.getFirst());
+    leader.commitAll();
 
-    leader.setClusterVersion(WireVersion.CURRENT);
     createGuardedWrite(0).expectFailure(ErrorCode.INDEX_NOT_READY);
     assertThat(getIndex().upgrade().violations()).hasSize(1);
     session.beginTransaction().deleteRow(key).expectCommit();
     createGuardedWrite(0).expectCommit();
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {"2030-01-01T00:00:00+0200", "2030-01-01T00:00:00+02", "2030-01-01T00:00Z"})
-  void instantThat030CannotParseWaitsForTheUpgrade(String instant) {
-    String value = "{'at':'" + instant + "'}";
-    leader.setClusterVersion(WireVersion.V0_3_0);
-    session.beginTransaction().putRow("g/1", value).expectCommit();
-    createIndex(BY_EXPIRY);
-    assertThat(getIndex().state()).isEqualTo(IndexState.FAILED);
-
-    session.beginTransaction().putRow("g/1", "{'at':'2030-01-01T00:00:00+02:00'}").expectCommit();
-    createIndex(BY_EXPIRY);
-    assertThat(
-            session.beginTransaction().putRow("g/1", value).expectFailure(ErrorCode.INVALID_VALUE))
-        .contains("upgrade from 0.3.0");
-
-    leader.setClusterVersion(WireVersion.V0_4_0);
-    session.beginTransaction().putRow("g/1", value).expectCommit();
+  /**
+   * Commits {@link #BY_USER} and its rows as 0.4.0 stored them, and a row that it does not cover.
+   */
+  private void inheritIndex(
+      int rowCount,
+      IntFunction<String> keys,
+      IntFunction<String> values,
+      IndexDefinition... otherIndexes) {
+    IndexDefinition index =
+        IndexDefinition.ofReady(1, BY_USER)
+            .withUpgrade(IndexUpgrade.NONE.withOmitsEmptyJoins(true));
+    ChangeBatchBuilder batch =
+        new ChangeBatchBuilder(leader.getView().getRevision(), leader.getView().getHistoryHash());
+    for (IndexDefinition stored :
+        Stream.concat(Stream.of(index), Stream.of(otherIndexes)).toList()) {
+      new ChangeSet(0, List.of(), List.of(), new CatalogChange(null, stored))
+          .writeTo(batch.beginCommit(TransactionId.NONE));
+      batch.endCommit();
+    }
+    long revision = batch.getRevision() + 1;
+    batch.beginCommit(TransactionId.NONE).putRow("a".getBytes(UTF_8), new byte[0], revision, 1);
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      byte[] key = keys.apply(rowIndex).getBytes(UTF_8);
+      byte[] value = values.apply(rowIndex).replace('\'', '"').getBytes(UTF_8);
+      batch.putRow(key, value, revision, 1);
+      ParsedRow row =
+          new RowParser(List.of(BY_USER))
+              .openNewRow(new StoredRow(key, value, revision, revision, 1));
+      for (byte[] indexKey : new IndexKeyExtractor(index).extractNewKeys(row)) {
+        batch.addIndexMember(new MemberChange(index, indexKey, key, 1).getTreeId(), indexKey, key);
+      }
+    }
+    leader.inheritBatch(
+        batch
+            .endCommit()
+            .build(new BatchMetadata(0, BatchMark.NONE, 0, List.of()).encode(new byte[0])));
   }
 
   private void createIndex(IndexSpec spec) {

@@ -7,12 +7,9 @@ import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Message;
-import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.commit.Resolved;
 import io.revmirror.server.session.PendingSessions;
-import io.revmirror.server.state.BatchMetadata;
-import io.revmirror.server.state.SessionChange;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -117,18 +114,6 @@ class SessionLimitTest {
     }
 
     assertThat(leader.resolveOutcome(committed.getId())).isEqualTo(new Resolved(true, revision));
-  }
-
-  @Test
-  void fullTableFencesSingleIdsUntilTheClusterIsUpgraded() {
-    leader.setClusterVersion(WireVersion.V0_4_0);
-    restartWithClosedSessions(64);
-
-    assertThat(leader.resolveOutcome(new TransactionId(1, 1))).isEqualTo(NOT_COMMITTED);
-
-    assertThat(BatchMetadata.decode(leader.getLastBatch()).sessionChanges())
-        .extracting(SessionChange::type)
-        .containsExactly(SessionChange.Type.FENCE);
   }
 
   private void restartWithClosedSessions(int tableMib) {

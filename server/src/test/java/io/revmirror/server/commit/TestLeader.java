@@ -12,7 +12,6 @@ import io.revmirror.engine.model.TransactionId;
 import io.revmirror.engine.store.OffHeapEngine;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Message;
-import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.MirrorProgress;
 import io.revmirror.protocol.commit.ResolveRequest;
@@ -44,7 +43,6 @@ final class TestLeader implements History, AutoCloseable {
   private Duration evaluationTime = Duration.ZERO;
   private int evaluationCount;
   private long mirrorRevision;
-  private WireVersion clusterVersion = WireVersion.CURRENT;
 
   TestLeader(CommitConfig config) {
     this.config = config;
@@ -59,11 +57,6 @@ final class TestLeader implements History, AutoCloseable {
   /** Sets how long the worker takes for each expensive operation. */
   void setEvaluationTime(Duration duration) {
     evaluationTime = duration;
-  }
-
-  void setClusterVersion(WireVersion version) {
-    clusterVersion = version;
-    pipeline.setClusterVersion(version);
   }
 
   ManualRuntime getRuntime() {
@@ -187,7 +180,7 @@ final class TestLeader implements History, AutoCloseable {
   /** Returns the state that a checkpoint would restore. */
   ReplicatedState copyState() {
     return new ReplicatedState(
-        engine, state.captureAttachment(true).get(), config.conflictWindowBytes());
+        engine, state.captureAttachment().get(), config.conflictWindowBytes());
   }
 
   void compactHistory() {
@@ -240,7 +233,6 @@ final class TestLeader implements History, AutoCloseable {
     pipeline =
         new CommitPipeline(
             state, config, runtime, runtime, this::submitEvaluation, this, proposed::add);
-    pipeline.setClusterVersion(clusterVersion);
     advanceTime(Duration.ZERO);
   }
 }

@@ -43,8 +43,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Node 1 is real. The test plays node 2, whose listener runs protocol version 0.3.0. */
+/** Node 1 is real. The test plays node 2, whose listener runs release 0.5.0. */
 class PeerLinksTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final long HEARTBEAT_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
@@ -74,35 +76,44 @@ class PeerLinksTest {
   void dialFallsBackToThePreviousVersion() throws IOException {
     startNode(false);
     assertThat(listener.waitForVoteRequest().recipientIncarnation()).isEqualTo(LOGGED_INCARNATION);
-    assertThat(listener.getMessages(Hello.class).map(Hello::version)).startsWith(5, 4, 3);
+    assertThat(listener.getMessages(Hello.class).map(Hello::version)).startsWith(6, 5);
   }
 
   @Test
   void callFallsBackToThePreviousVersion() {
     new RawClient(peerEndpoint).close();
 
-    assertThat(listener.getMessages(Hello.class).map(Hello::version)).containsExactly(4, 3, 2);
+    assertThat(listener.getMessages(Hello.class).map(Hello::version)).containsExactly(5, 4);
   }
 
   @Test
   void acceptsThePreviousVersionBeforeTheUpgrade() throws IOException {
     startNode(false);
-    Recorder peer = dialNode(PEER_HELLO.withWireVersion(WireVersion.V0_3_0), 0, 0);
+    Recorder peer = dialNode(PEER_HELLO.withWireVersion(WireVersion.V0_5_0), 0, 0);
 
     assertThat(peer.waitForMessage(PeerState.class).recipientIncarnation())
         .isEqualTo(LOGGED_INCARNATION);
   }
 
-  @Test
-  void refusesVersionsBeforeThePreviousOne() throws IOException {
+  @ParameterizedTest
+  @CsvSource({
+    "PEER, 4, release 0.4.0; upgrade node 2 to 0.6.0",
+    "PEER, 1, release 0.1.0; upgrade node 2 to 0.6.0",
+    "CLIENT, 3, release 0.4.0; upgrade this program to 0.5.0 or later",
+    "CLIENT, 1, release 0.1.0 or 0.2.0; upgrade this program to 0.5.0 or later",
+    "CLIENT, 6, an unknown release; upgrade the nodes first"
+  })
+  void refusalOfAVersionNamesItsReleaseAndTheRemedy(Hello.Kind kind, int version, String expected)
+      throws IOException {
     startNode(false);
-    for (Hello hello :
-        List.of(
-            new Hello(2, Hello.Kind.PEER, CLUSTER_ID, 2, ""),
-            new Hello(1, Hello.Kind.CLIENT, null, 0, ""))) {
-      assertThat(dialNode(hello, 0, 0).waitForMessage(Failure.class).code())
-          .isEqualTo(ErrorCode.UNSUPPORTED_VERSION);
-    }
+
+    assertThat(
+            dialNode(new Hello(version, kind, CLUSTER_ID, 2, ""), 0, 0)
+                .waitForMessage(Failure.class))
+        .isEqualTo(
+            new Failure(
+                ErrorCode.UNSUPPORTED_VERSION,
+                "node 1 does not support protocol version " + version + " of " + expected));
   }
 
   @Test
@@ -110,31 +121,15 @@ class PeerLinksTest {
     startNode(true);
 
     assertThat(
-            dialNode(PEER_HELLO.withWireVersion(WireVersion.V0_3_0), 0, 0)
+            dialNode(PEER_HELLO.withWireVersion(WireVersion.V0_5_0), 0, 0)
                 .waitForMessage(Failure.class)
                 .code())
         .isEqualTo(ErrorCode.UNSUPPORTED_VERSION);
     await().atMost(TIMEOUT).until(() -> listener.getMessages(Hello.class).count() >= 3);
-    assertThat(listener.getMessages(Hello.class).map(Hello::version)).containsOnly(5);
+    assertThat(listener.getMessages(Hello.class).map(Hello::version)).containsOnly(6);
     new RawClient(
-            node.getEndpoint(), null, Hello.forClient(null, "").withWireVersion(WireVersion.V0_3_0))
+            node.getEndpoint(), null, Hello.forClient(null, "").withWireVersion(WireVersion.V0_5_0))
         .close();
-  }
-
-  @Test
-  void acceptsNoPeerBelowTheClusterVersion() throws IOException {
-    startNode(Membership.FORMAT_VERSION_OF_0_4_0);
-
-    assertThat(
-            dialNode(PEER_HELLO.withWireVersion(WireVersion.V0_3_0), 0, 0)
-                .waitForMessage(Message.class))
-        .isInstanceOf(Failure.class);
-    assertThat(
-            dialNode(PEER_HELLO.withWireVersion(WireVersion.V0_4_0), 0, 0)
-                .waitForMessage(Message.class))
-        .isInstanceOf(Welcome.class);
-    await().atMost(TIMEOUT).until(() -> listener.getMessages(Hello.class).count() >= 3);
-    assertThat(listener.getMessages(Hello.class).map(Hello::version)).containsOnly(5, 4);
   }
 
   @Test
@@ -175,10 +170,7 @@ class PeerLinksTest {
   }
 
   private void startNode(boolean isUpgraded) throws IOException {
-    startNode(isUpgraded ? Membership.FORMAT_VERSION : Membership.FORMAT_VERSION_OF_0_3_0);
-  }
 
-  private void startNode(int membershipFormatVersion) throws IOException {
     NodeConfig defaults =
         NodeConfig.createDefault(
             1, Map.of(1, ANY_PORT, 2, peerEndpoint), directory.resolve("data"));
@@ -193,7 +185,7 @@ class PeerLinksTest {
                     new Member(1, ANY_PORT.toString(), true),
                     new Member(2, peerEndpoint.toString(), true)))
             .withIncarnation(2, LOGGED_INCARNATION)
-            .withFormatVersion(membershipFormatVersion);
+            .withUpgraded(isUpgraded);
     StorageFormat.formatDirectory(
         config.storage(), environment.getDisk(), new NodeIdentity(CLUSTER_ID, 1), membership);
     node = StoreNode.start(config, environment);
@@ -217,7 +209,7 @@ class PeerLinksTest {
     loop.schedule(HEARTBEAT_INTERVAL_NANOS, () -> sendHeartbeats(connection, state));
   }
 
-  /** Records all messages, and answers a {@link Hello} as 0.3.0 does. */
+  /** Records all messages, and answers a {@link Hello} as 0.5.0 does. */
   private static final class Recorder implements ConnectionHandler {
     private final Queue<Message> messages = new ConcurrentLinkedQueue<>();
     private final CompletableFuture<Void> closure = new CompletableFuture<>();
@@ -225,13 +217,13 @@ class PeerLinksTest {
     @Override
     public void onMessage(Connection connection, long requestId, Message message) {
       messages.add(message);
-      if (message instanceof Hello hello && hello.findWireVersion() != WireVersion.V0_3_0) {
+      if (message instanceof Hello hello && hello.findWireVersion() != WireVersion.V0_5_0) {
         connection.send(
             requestId, new Failure(ErrorCode.UNSUPPORTED_VERSION, "version " + hello.version()));
       } else if (message instanceof Hello hello) {
         connection.send(requestId, new Welcome(CLUSTER_ID, 2, new Topology(0, 0, List.of())));
         if (hello.kind() == Hello.Kind.PEER) {
-          connection.setWireVersion(WireVersion.V0_3_0);
+          connection.setWireVersion(WireVersion.V0_5_0);
           connection.send(
               Connection.PUSH_REQUEST_ID, new PeerState(List.of(1, 2), ANY_PORT, 0, 0, 0, 0, 0));
         }

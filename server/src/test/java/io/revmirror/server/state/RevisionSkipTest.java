@@ -25,7 +25,7 @@ class RevisionSkipTest {
   @Test
   void checkpointKeepsTheSkippedRange() {
     state.apply(batch);
-    byte[] attachment = state.captureAttachment(/* isClusterUpgraded= */ true).get();
+    byte[] attachment = state.captureAttachment().get();
 
     assertThat(new ReplicatedState(engine, attachment, WINDOW_BYTES).getSkippedRanges())
         .containsExactly(RANGE);

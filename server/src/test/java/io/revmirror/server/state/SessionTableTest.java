@@ -16,7 +16,7 @@ class SessionTableTest {
       table.applyChange(new SessionChange(SessionChange.Type.OPEN, new TransactionId(7, 1), 1));
       table.recordCommit(new TransactionId(7, 1), 2);
       table.applyChange(new SessionChange(SessionChange.Type.RETAIN, new TransactionId(7, 1), 2));
-      byte[] original = encodeTable(table, true);
+      byte[] original = encodeTable(table);
       SessionTable expected = new SessionTable(new ByteReader(original));
       SessionTable unchangedCopy = table.createCopy();
       SessionTable changedCopy = table.createCopy();
@@ -24,33 +24,29 @@ class SessionTableTest {
       expected.applyChange(change);
 
       changedCopy.applyChange(change);
-      assertThat(encodeTable(table, true)).isEqualTo(original);
+      assertThat(encodeTable(table)).isEqualTo(original);
       table.applyChange(change);
 
-      assertThat(encodeTable(unchangedCopy, true)).isEqualTo(original);
-      assertThat(encodeTable(expected, true))
-          .isEqualTo(encodeTable(table, true))
-          .isEqualTo(encodeTable(changedCopy, true))
+      assertThat(encodeTable(unchangedCopy)).isEqualTo(original);
+      assertThat(encodeTable(expected))
+          .isEqualTo(encodeTable(table))
+          .isEqualTo(encodeTable(changedCopy))
           .isNotEqualTo(original);
     }
   }
 
   @Test
-  void formatOfEarlierVersionsIsWrittenUntilTheClusterIsUpgraded() {
+  void decodesTheFormatOf040() {
     // Session 7 with scope 1: the outcomes (1, 2) and (3, fence), of which the first is retained.
     String session = "0000000000000007" + "0000000000000001" + "0102000009";
-    byte[] expected = HexFormat.of().parseHex("020901" + session + "02010200030000" + "01010209");
+    byte[] stored = HexFormat.of().parseHex("020901" + session + "02010200030000" + "01010209");
     SessionTable table = openSession();
     table.setClockMillis(9);
     table.recordCommit(new TransactionId(7, 1), 2);
     applyChange(table, SessionChange.Type.RETAIN, 1);
     applyChange(table, SessionChange.Type.FENCE, 3);
 
-    assertThat(encodeTable(table, false)).isEqualTo(expected);
-    assertThat(encodeTable(new SessionTable(new ByteReader(expected)), true))
-        .isEqualTo(encodeTable(table, true));
-    assertThat(encodeTable(new SessionTable(new ByteReader(encodeTable(table, true))), false))
-        .isEqualTo(expected);
+    assertThat(encodeTable(new SessionTable(new ByteReader(stored)))).isEqualTo(encodeTable(table));
   }
 
   @Test
@@ -87,9 +83,9 @@ class SessionTableTest {
     table.applyChange(new SessionChange(type, new TransactionId(7, sequence), 1));
   }
 
-  private static byte[] encodeTable(SessionTable table, boolean isClusterUpgraded) {
+  private static byte[] encodeTable(SessionTable table) {
     ByteWriter writer = new ByteWriter();
-    table.writeTo(writer, isClusterUpgraded);
+    table.writeTo(writer);
     return writer.toByteArray();
   }
 }

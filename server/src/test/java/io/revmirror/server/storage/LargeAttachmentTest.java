@@ -4,9 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.disk.DiskFile;
-import io.revmirror.protocol.ErrorCode;
-import io.revmirror.protocol.WireVersion;
-import io.revmirror.protocol.snapshot.ManifestRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -29,17 +26,6 @@ class LargeAttachmentTest extends StorageTestBase {
     node.installCheckpointOf(source);
 
     assertThat(node.computeDigest()).isEqualTo(history.computeDigest(REVISION));
-  }
-
-  @Test
-  void nodeOfAnEarlierVersionIsToldWhyItGetsNoSuchCheckpoint() throws IOException {
-    TestNode source = startNodeWithAttachment(33 << 20);
-    TestConnection connection = source.createConnection();
-    connection.setWireVersion(WireVersion.V0_4_0);
-
-    source.storage.getSnapshotService().handleRequest(connection, 1, new ManifestRequest(0, 1));
-
-    assertLastFailure(connection, ErrorCode.SNAPSHOT_UNAVAILABLE);
   }
 
   @Test

@@ -15,11 +15,8 @@ import io.revmirror.client.TransactionOptions;
 import io.revmirror.client.View;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.internal.admin.DefaultAdminClient;
-import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.engine.disk.SimulatedDisk;
 import io.revmirror.protocol.Message;
-import io.revmirror.protocol.WireVersion;
-import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.stream.Subscribe;
 import io.revmirror.server.service.StoreService;
@@ -233,38 +230,6 @@ class VouchRevisionTest {
   }
 
   @Test
-  void leaderRefusesAWriteOfAnEarlierClientThatSawALostRevision() throws IOException {
-    StoreClient client = connectEarlierClient();
-    StoreClient unaffected = connectEarlierClient();
-    runTask(() -> unaffected.read(View::getRevision));
-    long lostRevision = runTask(() -> client.put(ROWS, "key", "lost").revision());
-    // A write on a half-open connection would end with an unknown outcome.
-    NODE_IDS.forEach(nodeId -> fleet.getNodeMachine(nodeId).killProcess());
-    vouchForOldDisk();
-    fleet.runInterval(3);
-
-    assertLost(lostRevision, () -> client.put(ROWS, "key", "refused"));
-    assertThat(readFreshValue()).contains("saved");
-    runTask(() -> unaffected.put(ROWS, "key", "new"));
-    assertThat(readFreshValue()).contains("new");
-  }
-
-  @Test
-  void earlierClientThatSawALostRevisionRefusesReads() throws IOException {
-    StoreClient client = connectEarlierClient();
-    runTask(() -> client.put(ROWS, "key", "lost"));
-    vouchForOldDisk();
-    fleet.runInterval(3);
-    List<Optional<String>> values = new ArrayList<>();
-
-    runTask(
-        () -> catchThrowable(() -> values.add(client.read(view -> view.get(ROWS, "key")).value())));
-
-    // A known issue: journal/bug-earlier-client-reads-after-lost-commit.md.
-    ExpectedFailure.assertFails("saved", () -> assertThat(values).isEmpty());
-  }
-
-  @Test
   void noLinearizableReadPrecedesTheSkip() throws IOException {
     long lostRevision = putThroughNewClient("lost");
     restartWithOldDisk();
@@ -317,16 +282,6 @@ class VouchRevisionTest {
 
   private StoreClient connectClient() {
     return runTask(() -> fleet.configureBuilder(StoreClient.builder(), process).connect());
-  }
-
-  /** Connects with the protocol of 0.4.0, in which nodes report no skipped revisions. */
-  private StoreClient connectEarlierClient() {
-    SimulatedProcess earlier =
-        new Machine("earlier", fleet.scheduler, fleet.network).startProcess();
-    earlier.setSendInterceptor(
-        message ->
-            message instanceof Hello hello ? hello.withWireVersion(WireVersion.V0_4_0) : message);
-    return runTask(() -> fleet.configureBuilder(StoreClient.builder(), earlier).connect());
   }
 
   private long putThroughNewClient(String value) {

@@ -1,5 +1,7 @@
 package io.revmirror.client.internal.peer;
 
+import static java.util.Objects.requireNonNull;
+
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
@@ -64,6 +66,7 @@ final class PeerConnectionHandler implements ConnectionHandler {
           "this endpoint is a mirror, not a store node");
     } else {
       clusterId = requestedClusterId;
+      connection.setWireVersion(requireNonNull(hello.findWireVersion()));
       connection.send(requestId, new Welcome(requestedClusterId, 0, new Topology(0, 0, List.of())));
     }
   }

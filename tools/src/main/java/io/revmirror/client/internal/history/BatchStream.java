@@ -9,7 +9,6 @@ import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
-import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.cluster.ClusterSelector;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.cluster.RevokedIdentities;
@@ -344,9 +343,7 @@ public final class BatchStream implements RpcListener, AutoCloseable {
     ProbeReply reply = sendProbe(connection);
     long currentRevision = reply.revision();
     raiseLeaderTerm(connection.getWelcome());
-    if (historyHash.isEmpty()
-        && revision != 0
-        && connection.getWireVersion().isAtLeast(WireVersion.V0_5_0)) {
+    if (historyHash.isEmpty() && revision != 0) {
       requireUnambiguousRevision(endpoint);
     }
     if (!hasStarted) {
