@@ -5,6 +5,7 @@
  *
  * Abstractions:
  * - Three nodes, all in every configuration. At first all vote, or only node 0 does.
+ * - A leader adds no second learner. A cluster may start with two, which 0.5.0 allowed.
  * - An election, a replication and an admission are each one step. rejoin.pml covers the faults
  *   between their messages.
  * - Every entry is a membership. The entries form a tree, and a log is the path to its last entry.
@@ -160,7 +161,7 @@ inline step_election(n) {
 /* Node n leads, and acts on the node `choice`. */
 inline step_leader(n) {
   if
-  :: d_step { MAY_START_CHANGE(n) && HAS(UNKNOWN_NODES(n), choice) ->
+  :: d_step { MAY_START_CHANGE(n) && HAS(UNKNOWN_NODES(n), choice) && OWN(n).learners == 0 ->
        append_entry(n);
        OWN(n).learners = OWN(n).learners | BIT(choice) }
   :: d_step { MAY_START_CHANGE(n) && HAS(OWN(n).learners & verified_nodes, choice) ->
