@@ -195,7 +195,7 @@ final class Follower implements Role {
       AppendResponse response =
           new AppendResponse(
               state.getTerm(),
-              state.getPersistedIncarnation(),
+              state.recordIncarnation(),
               state.isVerified(),
               round,
               receivedIndex,

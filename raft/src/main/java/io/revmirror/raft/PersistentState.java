@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * and acknowledgements wait for {@link #onPersisted}, so the marker always covers them.
  *
  * <p>An incarnation is durable in {@link HardState#lineage} before any log can name it. So a log
- * that names one outside the lineage was written while the node id ran on another disk.
+ * that names one outside the lineage was written while the node id ran on another disk. It is
+ * recorded only when a leader or a cold start is about to see it, so other starts displace none.
  */
 final class PersistentState {
   private static final int MAX_LINEAGE_LENGTH = 64;
@@ -49,14 +50,14 @@ final class PersistentState {
     submittedHardState = hardState;
     long loggedIncarnation = log.getMembership().getIncarnation(nodeId);
     if (hardState.lineage().isEmpty() && loggedIncarnation != Membership.NO_INCARNATION) {
-      setIncarnation(loggedIncarnation); // Version 0.2.0 recorded no lineage.
+      addToLineage(loggedIncarnation); // Version 0.2.0 recorded no lineage.
     }
     Marker marker = recovered.marker();
     if (marker != null && marker.isReachedBy(hardState, log.getLastPosition())) {
       verified = true;
-      setIncarnation(marker.incarnation());
+      incarnation = marker.incarnation();
     } else {
-      setIncarnation(random.nextLong());
+      incarnation = random.nextLong();
       // A disk that is behind its marker is known to have lost data.
       hardState = hardState.withDamaged(hardState.damaged() || marker != null);
     }
@@ -74,8 +75,7 @@ final class PersistentState {
     return incarnation;
   }
 
-  private void setIncarnation(long newIncarnation) {
-    incarnation = newIncarnation;
+  private void addToLineage(long newIncarnation) {
     if (isInLineage(newIncarnation)) {
       return;
     }
@@ -92,8 +92,12 @@ final class PersistentState {
     return hardState.lineage().contains(otherIncarnation);
   }
 
-  /** Returns the incarnation once a leader may name it, or {@link Membership#NO_INCARNATION}. */
-  long getPersistedIncarnation() {
+  /**
+   * Adds the incarnation to the lineage. Returns it once that is durable, so that a leader may name
+   * it, and {@link Membership#NO_INCARNATION} until then.
+   */
+  long recordIncarnation() {
+    addToLineage(incarnation);
     return getPersistedSequence() >= incarnationSequence ? incarnation : Membership.NO_INCARNATION;
   }
 
@@ -132,6 +136,7 @@ final class PersistentState {
     boolean granted = tryVote(candidateId);
     if (granted) {
       markRecovering(incarnation);
+      addToLineage(incarnation);
     }
     return granted;
   }
@@ -146,7 +151,7 @@ final class PersistentState {
   void markRecovering(long newIncarnation) {
     markerOutdated |= verified;
     verified = false;
-    setIncarnation(newIncarnation);
+    incarnation = newIncarnation;
   }
 
   /** Like {@link #markRecovering}, and records that the disk has lost data. */

@@ -102,9 +102,7 @@ class LineageTest {
     cluster.getNode(1).start();
     cluster.runFor(10_000);
 
-    // An expected failure. This module does not depend on the one that has ExpectedFailure.
-    assertThatThrownBy(() -> assertThat(cluster.findLeader()).as("the leader").isPresent())
-        .hasMessageContaining("the leader");
+    assertThat(cluster.findLeader()).isPresent();
   }
 
   @Test
