@@ -28,6 +28,15 @@ final class MembershipChanger {
           RefusedException.Reason.INVALID_ARGUMENT,
           "id " + id + " must be positive and not that of a current or removed member");
     }
+    List<Integer> learnerIds =
+        membership.members().stream().filter(member -> !member.voter()).map(Member::id).toList();
+    if (!learnerIds.isEmpty()) {
+      // The PossibleVoterRule disregards only one, so a second would cost a tolerated failure.
+      throw new RefusedException(
+          RefusedException.Reason.INVALID_ARGUMENT,
+          "a cluster may have one learner; promote or remove the learners %s before adding node %d"
+              .formatted(learnerIds, id));
+    }
     return proposeMembership(membership.withMember(new Member(id, address, false)));
   }
 

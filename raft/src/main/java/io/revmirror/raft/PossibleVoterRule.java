@@ -14,7 +14,8 @@ import java.util.Set;
  *
  * <p>Two kinds are disregarded: one learner, so that any majority of the voters suffices during a
  * replacement; and, by a sole voter, unknown nodes whose hosts refuse the connection, so that it
- * can be configured for a growth before the new nodes start.
+ * can be configured for a growth before the new nodes start. Only a leader of 0.5.0 or earlier adds
+ * a second learner.
  */
 public final class PossibleVoterRule {
   private final Set<Integer> connectionRefusedIds = new HashSet<>();

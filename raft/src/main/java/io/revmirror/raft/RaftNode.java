@@ -226,7 +226,7 @@ public final class RaftNode {
   }
 
   /**
-   * Adds a learner. Like the other membership changes, it returns the index of its entry, or throws
+   * Adds the only learner. Like the other membership changes, it returns the index of its entry, or throws
    * {@link RefusedException}.
    */
   public long addLearner(int id, String address) {

@@ -41,6 +41,21 @@ class MembershipChangeTest {
   }
 
   @Test
+  void secondLearnerIsRefusedUntilTheFirstIsPromotedOrRemoved() {
+    cluster.addLearner();
+    assertRefused(() -> leader.addLearner(5, "node-5"), RefusedException.Reason.INVALID_ARGUMENT);
+
+    leader.promoteLearner(4);
+    cluster.waitForConvergence();
+    cluster.addLearner();
+    assertRefused(() -> leader.addLearner(6, "node-6"), RefusedException.Reason.INVALID_ARGUMENT);
+
+    leader.removeMember(5);
+    cluster.waitForConvergence();
+    cluster.addLearner();
+  }
+
+  @Test
   void removedNodeThatKeepsRunningCausesNoElection() {
     long term = leader.getTerm();
     leader.removeMember(3);

@@ -27,8 +27,7 @@ class PossibleVoterTest {
       int unknownCount,
       int restartedCount,
       boolean expectsLeader) {
-    Cluster cluster = Cluster.createSettled(voterCount, 1);
-    IntStream.range(0, learnerCount).forEach(_ -> cluster.addLearner());
+    Cluster cluster = Cluster.createSettled(voterCount, learnerCount, 1);
     restartWithUnknownNodes(cluster, unknownCount, restartedCount);
     cluster.runFor(expectsLeader ? 300 : 10_000);
 
@@ -112,9 +111,7 @@ class PossibleVoterTest {
   }
 
   private static Cluster crashLeaderAfterOnlyLearnersGotAnEntry(long seed) {
-    Cluster cluster = Cluster.createSettled(3, seed);
-    cluster.addLearner();
-    cluster.addLearner();
+    Cluster cluster = Cluster.createSettled(3, /* learnerCount= */ 2, seed);
     cluster.waitForConvergence();
     cluster.getNetwork().dropPackets(packet -> packet.involves(2) || packet.involves(3));
     long index = cluster.getDriver(1).proposeCommand();

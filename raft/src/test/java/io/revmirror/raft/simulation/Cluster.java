@@ -34,16 +34,21 @@ public final class Cluster {
 
   /** Formats and starts voters with the ids 1 to {@code voterCount}. */
   public Cluster(int voterCount, long seed) {
-    this(voterCount, seed, true);
+    this(voterCount, 0, seed, true);
   }
 
   /** Unless {@code isUpgraded}, the disks are those of a cluster of the previous version. */
   public Cluster(int voterCount, long seed, boolean isUpgraded) {
+    this(voterCount, 0, seed, isUpgraded);
+  }
+
+  /** The learners have the ids after the voters'. A leader of 0.5.0 could add several. */
+  Cluster(int voterCount, int learnerCount, long seed, boolean isUpgraded) {
     random = new SplittableRandom(seed);
     Membership membership =
         Membership.of(
-                IntStream.rangeClosed(1, voterCount)
-                    .mapToObj(id -> new Member(id, "node-" + id, true))
+                IntStream.rangeClosed(1, voterCount + learnerCount)
+                    .mapToObj(id -> new Member(id, "node-" + id, id <= voterCount))
                     .toList())
             .withUpgraded(isUpgraded);
     faultBudget = new FaultBudget(this, membership);
@@ -56,7 +61,7 @@ public final class Cluster {
         faultBudget);
     invariants.addAll(createCommitInvariants());
     LogWrite initialWrite = LogWrite.createInitial(membership);
-    for (int count = 0; count < voterCount; count++) {
+    for (int count = 0; count < voterCount + learnerCount; count++) {
       SimulatedStorage storage = addEmptyNode().storage;
       storage.submitWrite(initialWrite);
       storage.executeSteps(storage.getPendingStepCount());
@@ -90,7 +95,11 @@ public final class Cluster {
 
   /** Returns a cluster in which node 1 leads and every node is verified and current. */
   public static Cluster createSettled(int voterCount, long seed) {
-    Cluster cluster = new Cluster(voterCount, seed);
+    return createSettled(voterCount, 0, seed);
+  }
+
+  public static Cluster createSettled(int voterCount, int learnerCount, long seed) {
+    Cluster cluster = new Cluster(voterCount, learnerCount, seed, true);
     cluster.waitForConvergence();
     cluster.transferLeadership(1);
     return cluster;

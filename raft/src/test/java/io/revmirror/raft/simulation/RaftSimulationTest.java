@@ -21,7 +21,7 @@ class RaftSimulationTest {
   @Test
   void keepsInvariantsWhenFoundersReturnAfterAGrowth() {
     runSeeds(
-        seed -> new RandomRun(1 + Math.floorMod(seed, 5), seed).returnFoundersAfterGrowth().run());
+        seed -> RandomRun.createWithReturningFounders(seed).run());
   }
 
   @Test

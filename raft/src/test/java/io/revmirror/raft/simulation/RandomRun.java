@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -34,11 +35,14 @@ final class RandomRun {
   private boolean faultsEnabled = true;
 
   RandomRun(long seed) {
-    this(VOTER_COUNTS[Math.floorMod(seed, VOTER_COUNTS.length)], seed);
+    this(
+        VOTER_COUNTS[Math.floorMod(seed, VOTER_COUNTS.length)],
+        Math.floorMod(seed, 3) == 0 ? 2 : 0,
+        seed);
   }
 
-  RandomRun(int founderCount, long seed) {
-    cluster = new Cluster(founderCount, seed);
+  private RandomRun(int founderCount, int learnerCount, long seed) {
+    cluster = new Cluster(founderCount, learnerCount, seed, true);
     random = cluster.random;
     List<Consumer<SimulatedNode>> faults =
         List.of(
@@ -94,15 +98,19 @@ final class RandomRun {
    * Moves all founders in one cold start, and grows the cluster until a majority of them is a
    * minority of the voters. That majority then returns to its former hosts, behind a partition.
    */
-  RandomRun returnFoundersAfterGrowth() {
-    int founderCount = cluster.getNodes().size();
+  static RandomRun createWithReturningFounders(long seed) {
+    RandomGenerator random = new SplittableRandom(~seed);
+    int founderCount = 1 + Math.floorMod(seed, 5);
     int returningCount = founderCount / 2 + 1;
     int voterCount = random.nextInt(2 * returningCount + 1, MAX_NODE_COUNT + 1);
+    return new RandomRun(founderCount, random.nextInt(voterCount - founderCount + 1), seed)
+        .returnFoundersAfterGrowth(founderCount, returningCount, voterCount);
+  }
+
+  private RandomRun returnFoundersAfterGrowth(
+      int founderCount, int returningCount, int voterCount) {
     cluster.faultBudget.requireMinority();
     cluster.waitForConvergence();
-    for (int count = random.nextInt(voterCount - founderCount + 1); count > 0; count--) {
-      cluster.addLearner();
-    }
     List<SimulatedNode> nodes = List.copyOf(cluster.getNodes());
     nodes.forEach(this::saveImage);
     for (SimulatedNode founder : nodes.subList(0, founderCount)) {

@@ -11,7 +11,6 @@ import io.revmirror.protocol.admin.RevocationRequest;
 import io.revmirror.protocol.admin.SafeToStopRequest;
 import io.revmirror.protocol.cluster.Member;
 import io.revmirror.raft.RaftNode;
-import io.revmirror.raft.RaftStatus;
 import io.revmirror.raft.RefusedException;
 import io.revmirror.raft.model.LogPosition;
 import io.revmirror.raft.model.Membership;
@@ -75,14 +74,6 @@ final class MembershipOperations {
     }
     int id = member.id();
     if (raft.getMembership().findMember(id) == null) {
-      List<Integer> stoppedIds = listStoppedLearnerIds();
-      if (!stoppedIds.isEmpty() && !driver.isPeerConnected(id)) {
-        // An election disregards only one stopped learner.
-        return new Failure(
-            ErrorCode.NOT_READY,
-            "node %d and the learners %s are unreachable; start that node, or start or remove the learners"
-                .formatted(id, stoppedIds));
-      }
       raft.addLearner(id, member.endpoint().toString());
     } else if (committed.equals(raft.getMembership())) {
       if (committed.isVoter(id) == member.voter()) {
@@ -250,13 +241,6 @@ final class MembershipOperations {
               + id
               + ", no majority of the voters is reachable, verified and caught up");
     }
-  }
-
-  private List<Integer> listStoppedLearnerIds() {
-    return raft.getStatus().followers().stream()
-        .filter(follower -> !follower.active() && !raft.getMembership().isVoter(follower.id()))
-        .map(RaftStatus.FollowerStatus::id)
-        .toList();
   }
 
   /** Throws unless this node leads, because only the leader knows what is committed. */

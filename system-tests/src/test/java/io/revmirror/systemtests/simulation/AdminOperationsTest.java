@@ -144,19 +144,19 @@ class AdminOperationsTest {
     waitForResult(admin.waitUntilSafeToStop(followerIds.get(2), TIMEOUT));
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {5, 6})
-  void runningNodeReplacesAMemberWhileALearnerIsStopped(int oldNodeId) throws IOException {
+  @Test
+  void replacementOfAStoppedLearnerCanBeRepeatedAfterATimeout() throws IOException {
     waitForResult(admin.addMember(new Member(6, fleet.addEmptyNode(6), false), TIMEOUT));
-    Endpoint endpoint = fleet.addEmptyNode(7);
-    fleet.startNode(7);
+    Member newMember = new Member(7, fleet.addEmptyNode(7), true);
+    assertFails(admin.replaceMember(5, newMember, TIMEOUT), ErrorCode.PRECONDITION_FAILED);
+    assertFails(admin.replaceMember(6, newMember, TIMEOUT), ErrorCode.NOT_READY);
 
-    waitForResult(admin.replaceMember(oldNodeId, new Member(7, endpoint, true), TIMEOUT));
+    fleet.startNode(7);
+    waitForResult(admin.replaceMember(6, newMember, TIMEOUT));
 
     assertThat(waitForResult(admin.getStatus()).nodes())
         .extracting(NodeReport::id)
-        .contains(7)
-        .doesNotContain(oldNodeId);
+        .containsExactly(1, 2, 3, 4, 5, 7);
   }
 
   @Test
@@ -175,34 +175,17 @@ class AdminOperationsTest {
 
   @Test
   void additionsThatTimeOutDoNotPreventAnElection() {
-    for (int nodeId : List.of(6, 7)) {
-      assertFails(
-          admin.addMember(new Member(nodeId, fleet.addEmptyNode(nodeId), true), TIMEOUT),
-          ErrorCode.NOT_READY);
-    }
+    assertFails(
+        admin.addMember(new Member(6, fleet.addEmptyNode(6), true), TIMEOUT), ErrorCode.NOT_READY);
+    assertFails(
+        admin.addMember(new Member(7, fleet.addEmptyNode(7), true), TIMEOUT),
+        ErrorCode.PRECONDITION_FAILED);
     fleet.getNodeMachine(fleet.getFollowerIds().getFirst()).killProcess();
     int leaderId = waitForResult(admin.waitForLeader(TIMEOUT)).id();
     waitForResult(admin.waitUntilSafeToStop(leaderId, TIMEOUT));
     fleet.getNodeMachine(leaderId).killProcess();
 
     waitForResult(admin.waitForLeader(TIMEOUT));
-  }
-
-  @Test
-  void safeToStopCountsLearnersThatHaveStopped() throws IOException {
-    for (int nodeId : List.of(6, 7)) {
-      Endpoint endpoint = fleet.addEmptyNode(nodeId);
-      fleet.startNode(nodeId);
-      waitForResult(admin.addMember(new Member(nodeId, endpoint, false), TIMEOUT));
-      waitForResult(admin.waitUntilReady(TIMEOUT));
-    }
-    List.of(fleet.getFollowerIds().getFirst(), 6, 7)
-        .forEach(id -> fleet.getNodeMachine(id).killProcess());
-    int leaderId = waitForResult(admin.waitForLeader(TIMEOUT)).id();
-
-    assertFails(admin.waitUntilSafeToStop(leaderId, TIMEOUT), ErrorCode.NOT_READY);
-    waitForResult(admin.removeMember(7, TIMEOUT));
-    waitForResult(admin.waitUntilSafeToStop(leaderId, TIMEOUT));
   }
 
   @Test

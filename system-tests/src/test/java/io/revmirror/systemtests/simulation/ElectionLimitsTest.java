@@ -4,12 +4,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.internal.admin.DefaultAdminClient;
 import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.engine.disk.SimulatedDisk;
 import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.cluster.Member;
 import io.revmirror.server.NodeConfig;
 import io.revmirror.server.StoreNode;
@@ -30,10 +32,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Elections beside former hosts, rolled-back disks and learners. Most are known issues. */
+/** Elections beside former hosts, rolled-back disks and learners. */
 class ElectionLimitsTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final long PARTITION_NANOS = SECONDS.toNanos(600);
+  private static final long ROUND_TRIP_NANOS = MILLISECONDS.toNanos(2);
   private static final Path DATA_DIRECTORY = Path.of("/data");
 
   @AutoClose private SimulatedFleet fleet;
@@ -157,19 +160,26 @@ class ElectionLimitsTest {
   }
 
   @Test
-  void threeOfFiveVotersElectALeaderAfterTwoLearnersHaveStopped() throws IOException {
+  void threeOfFiveVotersElectALeaderAfterTwoAddedNodesHaveStopped() throws IOException {
     AdminClient admin = startFleet(5);
-    addLearners(admin, List.of(6, 7));
+    tryAddTwoLearners(admin, 6, 7);
     fleet.scheduler.runUntilDone(admin.transferLeadership(5, TIMEOUT));
     List.of(4, 5, 6, 7).forEach(nodeId -> fleet.getNodeMachine(nodeId).killProcess());
     fleet.runInterval(10);
 
-    boolean hasLeader = fleet.scheduler.runUntilDone(admin.getStatus()).findLeader().isPresent();
-    ExpectedFailure.assertFails(
-        "a voter leads", () -> assertThat(hasLeader).as("a voter leads").isTrue());
+    assertThat(fleet.scheduler.runUntilDone(admin.getStatus()).findLeader()).isPresent();
+  }
 
-    fleet.scheduler.runUntilDone(admin.vouch(List.of(4, 5, 6, 7)));
-    fleet.scheduler.runUntilDone(admin.waitForLeader(TIMEOUT));
+  @Test
+  void safeToStopCountsTheSecondStoppedLearnerOfAnOlderCluster() throws IOException {
+    fleet = new SimulatedFleet(1, 7, /* learnerCount= */ 2, 0, ROUND_TRIP_NANOS);
+    AdminClient admin = connectAdmin("admin");
+    fleet.scheduler.runUntilDone(admin.transferLeadership(1, TIMEOUT));
+    List.of(5, 6, 7).forEach(nodeId -> fleet.getNodeMachine(nodeId).killProcess());
+
+    assertFails(admin.waitUntilSafeToStop(1, TIMEOUT), ErrorCode.NOT_READY);
+    fleet.scheduler.runUntilDone(admin.removeMember(7, TIMEOUT));
+    fleet.scheduler.runUntilDone(admin.waitUntilSafeToStop(1, TIMEOUT));
   }
 
   @Test
@@ -216,25 +226,23 @@ class ElectionLimitsTest {
   }
 
   @Test
-  void twoOfThreeVotersElectALeaderWhileTwoLearnersHaveALaterMembership() throws IOException {
-    AdminClient admin = startFleetWithTwoLearners();
+  void twoOfThreeVotersElectALeaderAfterOnlyAddedNodesCouldGetAMembership() throws IOException {
+    AdminClient admin = startFleet(3);
+    tryAddTwoLearners(admin, 4, 5);
+    fleet.scheduler.runUntilDone(admin.transferLeadership(3, TIMEOUT));
+    fleet.runInterval(1);
     partitionLeaderFromVoters();
     var _ = admin.revokeIdentity("app", Duration.ofSeconds(1));
     fleet.runInterval(1);
     fleet.getNodeMachine(3).killProcess();
     fleet.runInterval(10);
 
-    boolean hasLeader = fleet.scheduler.runUntilDone(admin.getStatus()).findLeader().isPresent();
-    ExpectedFailure.assertFails(
-        "a voter leads", () -> assertThat(hasLeader).as("a voter leads").isTrue());
-
-    fleet.scheduler.runUntilDone(admin.vouch(List.of(3)));
-    fleet.scheduler.runUntilDone(admin.waitForLeader(TIMEOUT));
+    assertThat(fleet.scheduler.runUntilDone(admin.getStatus()).findLeader()).isPresent();
   }
 
   private AdminClient startFleetWithTwoLearners() throws IOException {
-    AdminClient admin = startFleet(3);
-    addLearners(admin, List.of(4, 5));
+    fleet = new SimulatedFleet(1, 5, /* learnerCount= */ 2, 0, ROUND_TRIP_NANOS);
+    AdminClient admin = connectAdmin("admin");
     fleet.scheduler.runUntilDone(admin.transferLeadership(3, TIMEOUT));
     fleet.runInterval(1);
     return admin;
@@ -247,17 +255,28 @@ class ElectionLimitsTest {
         PARTITION_NANOS);
   }
 
-  private void addLearners(AdminClient admin, List<Integer> nodeIds) throws IOException {
-    for (int nodeId : nodeIds) {
-      Endpoint endpoint = fleet.addEmptyNode(nodeId);
-      fleet.startNode(nodeId);
-      fleet.scheduler.runUntilDone(admin.addMember(new Member(nodeId, endpoint, false), TIMEOUT));
-      fleet.scheduler.runUntilDone(admin.waitUntilReady(TIMEOUT));
-    }
+  private void tryAddTwoLearners(AdminClient admin, int firstId, int secondId) throws IOException {
+    fleet.scheduler.runUntilDone(startLearner(admin, firstId));
+    fleet.scheduler.runUntilDone(admin.waitUntilReady(TIMEOUT));
+    assertFails(startLearner(admin, secondId), ErrorCode.PRECONDITION_FAILED);
+  }
+
+  private CompletableFuture<?> startLearner(AdminClient admin, int nodeId) throws IOException {
+    Endpoint endpoint = fleet.addEmptyNode(nodeId);
+    fleet.startNode(nodeId);
+    return admin.addMember(new Member(nodeId, endpoint, false), TIMEOUT);
+  }
+
+  private void assertFails(CompletableFuture<?> operation, ErrorCode expectedCode) {
+    Throwable failure = fleet.scheduler.runUntilDone(operation.handle((_, error) -> error));
+    assertThat(failure)
+        .rootCause()
+        .isInstanceOfSatisfying(
+            RevmirrorException.class, e -> assertThat(e.getCode()).isEqualTo(expectedCode));
   }
 
   private AdminClient startFleet(int nodeCount) throws IOException {
-    fleet = new SimulatedFleet(1, nodeCount, 0, MILLISECONDS.toNanos(2));
+    fleet = new SimulatedFleet(1, nodeCount, 0, ROUND_TRIP_NANOS);
     return connectAdmin("admin");
   }
 

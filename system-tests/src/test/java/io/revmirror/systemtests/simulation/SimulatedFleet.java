@@ -11,9 +11,12 @@ import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.internal.admin.DefaultAdminClient;
 import io.revmirror.client.internal.api.DefaultClientProvider;
 import io.revmirror.protocol.Endpoint;
+import io.revmirror.raft.model.Membership;
 import io.revmirror.server.NodeConfig;
 import io.revmirror.server.StoreNode;
+import io.revmirror.server.disk.NodeIdentity;
 import io.revmirror.server.quota.QuotaSource;
+import io.revmirror.server.storage.StorageFormat;
 import io.revmirror.testkit.ApplicationThread;
 import io.revmirror.testkit.Machine;
 import io.revmirror.testkit.Scheduler;
@@ -59,15 +62,26 @@ final class SimulatedFleet implements AutoCloseable {
   /** Returns once the mirrors have run transactions for a second. */
   SimulatedFleet(long seed, int nodeCount, int mirrorCount, long roundTripNanos)
       throws IOException {
+    this(seed, nodeCount, 0, mirrorCount, roundTripNanos);
+  }
+
+  /** The last {@code learnerCount} nodes are learners. A leader of 0.5.0 could add several. */
+  SimulatedFleet(long seed, int nodeCount, int learnerCount, int mirrorCount, long roundTripNanos)
+      throws IOException {
     scheduler = new Scheduler(seed, Scheduler.TaskDelays.REALISTIC);
     log = SimulationLog.open(scheduler, SimulationLog.Verbosity.NONE);
     network = new SimulatedNetwork(scheduler, roundTripNanos);
     for (int nodeId = 1; nodeId <= nodeCount; nodeId++) {
       endpoints.put(nodeId, new Endpoint("store" + nodeId, Endpoint.DEFAULT_PORT));
     }
+    Membership membership = createMembership(nodeCount - learnerCount);
     for (int nodeId : endpoints.keySet()) {
       Machine machine = new Machine("store" + nodeId, scheduler, network);
-      StoreNode.format(createConfig(nodeId), machine.getDisk(), new UUID(1, seed));
+      StorageFormat.formatDirectory(
+          createConfig(nodeId).storage(),
+          machine.getDisk(),
+          new NodeIdentity(new UUID(1, seed), nodeId),
+          membership);
       nodeMachines.put(nodeId, machine);
       startNode(nodeId);
     }
@@ -81,6 +95,16 @@ final class SimulatedFleet implements AutoCloseable {
     runInterval(1);
     members.forEach(this::scheduleTransaction);
     runInterval(1);
+  }
+
+  private Membership createMembership(int voterCount) {
+    return Membership.of(
+        endpoints.keySet().stream()
+            .map(
+                id ->
+                    new io.revmirror.raft.model.Member(
+                        id, endpoints.get(id).toString(), id <= voterCount))
+            .toList());
   }
 
   <B extends ClientBuilder<B>> B configureBuilder(B builder, SimulatedProcess process) {

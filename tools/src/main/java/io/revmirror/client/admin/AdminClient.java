@@ -73,7 +73,10 @@ public abstract class AdminClient implements AutoCloseable {
    */
   public abstract CompletableFuture<Success> removeMember(int nodeId, Duration timeout);
 
-  /** Adds {@code newMember}, then removes the member {@code oldNodeId} if it still is one. */
+  /**
+   * Adds {@code newMember}, then removes the member {@code oldNodeId} if it still is one. A learner
+   * is removed first, because a cluster may have only one.
+   */
   public abstract CompletableFuture<Success> replaceMember(
       int oldNodeId, Member newMember, Duration timeout);
 

@@ -154,9 +154,13 @@ public final class DefaultAdminClient extends AdminClient {
             .thenCompose(
                 leader -> {
                   StatusChecks.requireReplaceable(leader, oldNodeId, newMember.id());
-                  return addMember(newMember, timeout);
-                })
-            .thenCompose(_ -> removeMember(oldNodeId, timeout)));
+                  // A learner goes first, because a cluster may have only one.
+                  return StatusChecks.isVoter(leader, oldNodeId)
+                      ? addMember(newMember, timeout)
+                          .thenCompose(_ -> removeMember(oldNodeId, timeout))
+                      : removeMember(oldNodeId, timeout)
+                          .thenCompose(_ -> addMember(newMember, timeout));
+                }));
   }
 
   @Override

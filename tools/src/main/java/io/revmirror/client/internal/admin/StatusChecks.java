@@ -74,11 +74,10 @@ final class StatusChecks {
             + ", no majority of the voters is reachable, verified and caught up: ");
   }
 
-  /** Also passes after the replacement. The leader then reports an old id that never existed. */
+  /** Also passes after the addition. The leader then reports an old id that never existed. */
   static void requireReplaceable(NodeReport leader, int oldNodeId, int newNodeId) {
     Topology topology = getStatus(leader).topology();
-    Member newMember = topology.findMember(newNodeId);
-    boolean isAdded = newMember != null && newMember.voter();
+    boolean isAdded = topology.findMember(newNodeId) != null;
     if (oldNodeId == newNodeId || (topology.findMember(oldNodeId) == null && !isAdded)) {
       throw Failures.fromCode(
           ErrorCode.PRECONDITION_FAILED,
@@ -87,6 +86,11 @@ final class StatusChecks {
               + " must be a member other than the new node "
               + newNodeId);
     }
+  }
+
+  static boolean isVoter(NodeReport leader, int nodeId) {
+    Member member = getStatus(leader).topology().findMember(nodeId);
+    return member != null && member.voter();
   }
 
   /** Returns whether any node reports a leader, which may not accept commits yet. */
