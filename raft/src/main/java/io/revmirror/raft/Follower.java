@@ -233,7 +233,9 @@ final class Follower implements Role {
    */
   private boolean isCampaignDue() {
     long overdueNanos = context.getNowNanos() - leaderDeadlineNanos;
-    if (overdueNanos < 0 || !context.state().isFullyPersisted()) {
+    if (overdueNanos < 0
+        || !context.state().isFullyPersisted()
+        || !context.coldStart().isEligible(log.getLastPosition())) {
       return false;
     }
     Membership membership = context.getMembership();

@@ -36,6 +36,7 @@ public final class RaftNode {
   private Role role;
   private boolean deliveryIncomplete;
   private boolean isDeliveryPaused;
+  private boolean isSuspended;
 
   /**
    * Starts a node as a follower.
@@ -61,6 +62,9 @@ public final class RaftNode {
 
   /** Handles a message from another node of the same cluster, member or not. */
   public void onMessage(int senderId, RaftMessage message) {
+    if (isSuspended) {
+      return;
+    }
     observeTerm(message.term());
     if (message instanceof ReadIndexRequest read) {
       readRequesters.recordRequest(read.nonce());
@@ -81,7 +85,8 @@ public final class RaftNode {
    * this node. If that supersedes this disk, the node counts as damaged until it is admitted again.
    */
   public void checkLineage(int peerId, LogPosition lastPosition, long loggedIncarnation) {
-    if (!context.isAbandonedLog(peerId, lastPosition, loggedIncarnation)
+    if (!isSuspended
+        && !context.isAbandonedLog(peerId, lastPosition, loggedIncarnation)
         && context.checkLineage(lastPosition, loggedIncarnation)) {
       role = new Follower(context);
     }
@@ -132,7 +137,9 @@ public final class RaftNode {
 
   /** Acts on all events since the last call and returns the resulting work. */
   public RaftOutput drainOutput() {
-    role = role.flush();
+    if (!isSuspended) {
+      role = role.flush();
+    }
     List<LogEntry> committedEntries =
         isDeliveryPaused ? List.of() : log.deliverCommitted(context.getNodeId());
     deliveryIncomplete =
@@ -152,6 +159,30 @@ public final class RaftNode {
   /** Withholds committed entries from {@link #drainOutput} while the state machine lags. */
   public void setDeliveryPaused(boolean paused) {
     isDeliveryPaused = paused;
+  }
+
+  /**
+   * While {@code suspended}, the node ignores its peers and neither leads nor campaigns, so its
+   * term and log do not change. To the others, that is a partition. A restart ends it.
+   */
+  public void setSuspended(boolean suspended) {
+    if (suspended != isSuspended) {
+      isSuspended = suspended;
+      role = new Follower(context);
+    }
+  }
+
+  /** Returns whether storage has completed every write of the current term, vote and log. */
+  public boolean isFullyPersisted() {
+    return context.state().isFullyPersisted();
+  }
+
+  /**
+   * Withholds this node's votes and pre-votes, its own included, from logs whose last term is below
+   * {@code term}. Call it before the first drain.
+   */
+  public void setMinLogTerm(long term) {
+    context.coldStart().setMinLogTerm(term);
   }
 
   /** Returns whether the last drain left committed entries behind, so another should follow. */
@@ -210,9 +241,13 @@ public final class RaftNode {
    * Offers a downloaded checkpoint, which must already be durable on this node.
    *
    * @return whether the driver must replace the state machine with the checkpoint, before the next
-   *     drain. It is false if this node leads, has applied as much by now, or has another history.
+   *     drain. It is false if this node leads, is suspended, has applied as much by now, or has
+   *     another history.
    */
   public boolean installSnapshot(SnapshotMetadata snapshot) {
+    if (isSuspended) {
+      return false;
+    }
     observeTerm(snapshot.position().term());
     if (isLeader()
         || snapshot.position().index() <= log.getDeliveredIndex()
@@ -226,8 +261,8 @@ public final class RaftNode {
   }
 
   /**
-   * Adds the only learner. Like the other membership changes, it returns the index of its entry, or throws
-   * {@link RefusedException}.
+   * Adds the only learner. Like the other membership changes, it returns the index of its entry, or
+   * throws {@link RefusedException}.
    */
   public long addLearner(int id, String address) {
     return new MembershipChanger(context, requireLeader()).addLearner(id, address);

@@ -28,6 +28,7 @@ final class VoteRequestHandler {
     }
     boolean granted =
         isTermCurrent
+            && context.coldStart().isEligible(request.lastPosition())
             && (isLogCurrent || mayDisregardLaterEntries(context, request))
             && switch (request.kind()) {
               case PRE_VOTE -> !role.hasActiveLeader();

@@ -9,8 +9,8 @@ import java.util.List;
  * @param damaged whether the disk was found empty, corrupt or superseded and the node has not been
  *     verified since. Storage sets it, durably, before it discards anything; only the core clears
  *     it.
- * @param lineage the latest incarnations of this disk that a leader or a cold start has seen, oldest
- *     first
+ * @param lineage the latest incarnations of this disk that a leader or a cold start has seen,
+ *     oldest first
  */
 public record HardState(long term, int votedFor, boolean damaged, List<Long> lineage) {
   /** The state of an empty disk, or of one whose hard state is unreadable. */

@@ -20,8 +20,7 @@ class RaftSimulationTest {
 
   @Test
   void keepsInvariantsWhenFoundersReturnAfterAGrowth() {
-    runSeeds(
-        seed -> RandomRun.createWithReturningFounders(seed).run());
+    runSeeds(seed -> RandomRun.createWithReturningFounders(seed).run());
   }
 
   @Test
