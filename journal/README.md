@@ -14,6 +14,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [slow-leader](slow-leader.md): Nodes share their round trips, and leadership moves to a clearly faster node unless the leader is merely busy.
 - [node](node.md): An exception on the core loop stops the node, readiness is a recent linearizable read, and operators request a target state.
 - [rolling-upgrade](rolling-upgrade.md): Each connection negotiates its version, and new log formats start once the membership records the upgrade.
+- [supported-releases](supported-releases.md): Messages take a wire version, nodes speak to one earlier release, and the data of every release opens.
 
 ## Storage
 
@@ -192,7 +193,6 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-download-beside-checkpoint-fills-disk](bug-download-beside-checkpoint-fills-disk.md): At the disk quota, a follower that downloaded a snapshot while it wrote a checkpoint filled its file system
 - [bug-download-starves-at-disk-quota](bug-download-starves-at-disk-quota.md): At the disk quota, a download that was slower than one checkpoint never finished
 - [bug-download-stays-with-hanging-disk](bug-download-stays-with-hanging-disk.md): A snapshot download never left a follower whose disk hung.
-- [bug-earlier-mirror-queries-unrepaired-index](bug-earlier-mirror-queries-unrepaired-index.md): During an upgrade, a mirror of 0.4.0 still answered from an index that omits rows with empty arrays.
 - [bug-embedded-cluster-port-race](bug-embedded-cluster-port-race.md): `EmbeddedCluster` could lose a node's port to another socket, which failed tests now and then.
 - [bug-empty-array-hides-row](bug-empty-array-hides-row.md): An index that starts with a key segment omitted rows whose shared array is empty.
 - [bug-empty-flush-revision](bug-empty-flush-revision.md): `BulkWriter.flush()` without writes returned 0, which `waitForPropagation` rejects.
@@ -242,7 +242,6 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-index-build-starves](bug-index-build-starves.md): Not reproduced: an index build takes over 90 s on saturated CPUs.
 - [bug-index-wait-exceeds-timeout](bug-index-wait-exceeds-timeout.md): Without a majority, `waitForIndex` with a timeout of 100 ms took the read timeout of 3 s.
 - [bug-inserts-use-quota-headroom](bug-inserts-use-quota-headroom.md): Inserts that also deleted an absent key used up the headroom, and a revocation was then refused
-- [bug-instant-under-old-leader](bug-instant-under-old-leader.md): During an upgrade from 0.3.0, a row with a `+0200` instant could be neither changed nor deleted.
 - [bug-intermediate-expiry](bug-intermediate-expiry.md): Connections and resumed TLS sessions outlived an expired intermediate certificate.
 - [bug-interrupted-piped-import](bug-interrupted-piped-import.md): An interrupted piped import reported success and saved its truncated last cell.
 - [bug-interrupted-restore-leaves-snapshot](bug-interrupted-restore-leaves-snapshot.md): An interrupted `restore DIR` left its snapshot in the temporary directory.

@@ -4,4 +4,4 @@ A model checking the upgrade of indexes read it from the code, and a test of the
 
 **Cause.** Builds come first, and the quota was checked only for the selected index. The selection now skips builds at a quota.
 
-**Test.** `MixedVersionIndexTest.buildThatWaitsAtAQuotaDoesNotDelayTheRepair`.
+**Test.** `EmptyJoinRepairTest.buildThatWaitsAtAQuotaDoesNotDelayTheRepair`.

@@ -20,9 +20,9 @@ rows. Until then a new leader follows the old rule too.
 | A high bit of `startRevision`, with the cursor that a complete index does not use | Chosen |
 
 **Cost.** Such an index answers no new client, and no transaction under a new leader, from the start of the rolling upgrade to the end of its repair.
-Running 0.4.0 mirrors [needed a separate fix](bug-earlier-mirror-queries-unrepaired-index.md), and gain the rows as they are added.
+Running 0.4.0 mirrors [needed a separate fix](supported-releases.md), and gain the rows as they are added.
 
-**Tests.** `IndexModelTest` compares the extractor with a separate model for every index of up to three of nine fields. `MixedVersionIndexTest` covers
+**Tests.** `IndexModelTest` compares the extractor with a separate model for every index of up to three of nine fields. `EmptyJoinRepairTest` covers
 the repair beside writes and leader changes. Both failed with the fix disabled. `CompatibilityTest.indexGainsTheRowsWithEmptyArrays` opens data that
 0.4.0 wrote. In one rolling upgrade of three nodes, with leadership moved to each node after each restart, `verify` passed at every step, and a
 running 0.4.0 mirror went from 10,000 to 20,000 of 20,000 rows.

@@ -27,7 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * src/test/compatibility}. Never replace an archive.
  */
 class CompatibilityTest {
-  static final List<String> VERSIONS = List.of("0.1.0", "0.2.0", "0.3.0", "0.4.0");
+  static final List<String> VERSIONS = List.of("0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0");
 
   @TempDir Path directory;
 

@@ -3,7 +3,6 @@ package io.revmirror.bench.bulk;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.bench.coordinator.ScenarioOptions;
-import io.revmirror.bench.driver.revmirror.NodeStatuses;
 import io.revmirror.bench.report.OutputOptions;
 import io.revmirror.bench.report.Progress;
 import io.revmirror.bench.report.Report;
@@ -13,6 +12,7 @@ import io.revmirror.bench.system.Timing;
 import io.revmirror.cli.cluster.LocalCluster;
 import io.revmirror.client.Mirror;
 import io.revmirror.client.admin.AdminClient;
+import io.revmirror.client.internal.admin.DefaultNodeReport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -131,7 +131,8 @@ public final class MemoryCommand implements Callable<Integer> {
     putMemory(sample, "mirror", mirror.getStatistics().memoryBytes(), ProcessHandle.current());
     try (AdminClient admin = AdminClient.create(cluster.getEndpoints(), null)) {
       var status =
-          requireNonNull(NodeStatuses.getStatus(admin.waitForLeader(Duration.ofMinutes(1)).join()));
+          requireNonNull(
+              DefaultNodeReport.getStatus(admin.waitForLeader(Duration.ofMinutes(1)).join()));
       putMemory(
           sample,
           "node",

@@ -8,7 +8,6 @@ import io.revmirror.bench.worker.PhaseRecorder;
 import io.revmirror.bench.worker.Worker;
 import io.revmirror.bench.worker.WorkerRole;
 import io.revmirror.client.ListenerRegistration;
-import io.revmirror.client.Mirror;
 import io.revmirror.client.TransactionTrace;
 import io.revmirror.protocol.trace.ProcessActivity;
 import java.util.Arrays;
@@ -28,14 +27,10 @@ final class TraceSamples {
   /** Values travel as integers, in millionths of their unit. */
   private static final long SCALE = 1_000_000;
 
-  /** False with the client library of 0.2.0, which {@code --installation} may select. */
-  private static final boolean IS_SUPPORTED =
-      Mirror.class.getResource("TransactionTrace.class") != null;
-
   private TraceSamples() {}
 
   static void recordTraces(Worker worker, PhaseRecorder recorder) throws InterruptedException {
-    if (!IS_SUPPORTED || !(worker.getMirror() instanceof RevmirrorMirror mirror)) {
+    if (!(worker.getMirror() instanceof RevmirrorMirror mirror)) {
       return;
     }
     Phase phase = recorder.getPhase();

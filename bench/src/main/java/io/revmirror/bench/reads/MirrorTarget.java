@@ -14,7 +14,6 @@ import io.revmirror.client.View;
 import io.revmirror.engine.model.Keys;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Default reads through the public API of a mirror, each in its own view. */
@@ -25,10 +24,6 @@ record MirrorTarget(Mirror mirror) implements ReadTarget {
   private static final Table<Device> TYPED_TABLE = Table.ofJson(TYPE.getKeyPrefix(), Device.class);
   private static final Index<byte[]> RAW_INDEX = RAW_TABLE.getIndex(TYPE.getIndexName());
   private static final Index<Device> TYPED_INDEX = TYPED_TABLE.getIndex(TYPE.getIndexName());
-
-  /** False with the client library of 0.2.0, which {@code --installation} may select. */
-  private static final boolean HAS_PREFETCH =
-      Stream.of(View.class.getMethods()).anyMatch(method -> method.getName().equals("prefetch"));
 
   record Device(
       String owner, String serial, String model, String state, int odometer, long updated) {}
@@ -46,13 +41,10 @@ record MirrorTarget(Mirror mirror) implements ReadTarget {
     operations.addPermissionCheck(
         "permission_check",
         (keys, owner) -> mirror.read(view -> checkPermission(view, keys, owner)).value());
-    if (HAS_PREFETCH) {
-      operations.addMultiGet(keys -> mirror.read(view -> view.getAll(keys)).value());
-      operations.addPermissionCheck(
-          "permission_check_prefetched",
-          (keys, owner) ->
-              mirror.read(view -> checkPrefetchedPermission(view, keys, owner)).value());
-    }
+    operations.addMultiGet(keys -> mirror.read(view -> view.getAll(keys)).value());
+    operations.addPermissionCheck(
+        "permission_check_prefetched",
+        (keys, owner) -> mirror.read(view -> checkPrefetchedPermission(view, keys, owner)).value());
     operations.addOwnerOperation("count", this::checkCount);
     operations.addKeyOperation("scan_100", this::checkScan);
     operations.addOwnerOperation(

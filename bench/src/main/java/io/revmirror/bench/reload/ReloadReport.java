@@ -3,13 +3,13 @@ package io.revmirror.bench.reload;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.bench.coordinator.PhaseResult;
-import io.revmirror.bench.driver.revmirror.NodeStatuses;
 import io.revmirror.bench.fleet.FleetWorkload;
 import io.revmirror.bench.report.Latencies;
 import io.revmirror.bench.report.Report;
 import io.revmirror.bench.worker.Phase;
 import io.revmirror.bench.worker.WorkerResult;
 import io.revmirror.client.admin.ClusterStatus;
+import io.revmirror.client.internal.admin.DefaultNodeReport;
 import io.revmirror.protocol.admin.NodeStatus;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -80,6 +80,6 @@ final class ReloadReport {
 
   private static Stream<NodeStatus> getNodeStatuses(ClusterStatus cluster) {
     return cluster.nodes().stream()
-        .flatMap(node -> Stream.ofNullable(NodeStatuses.getStatus(node)));
+        .flatMap(node -> Stream.ofNullable(DefaultNodeReport.getStatus(node)));
   }
 }

@@ -67,9 +67,7 @@ final class StatusText {
                         index.name(),
                         index.state(),
                         index.indexedRowCount() + "/" + index.coveredRowCount(),
-                        index.entryCount() == IndexStatus.UNKNOWN_COUNT
-                            ? "?"
-                            : index.entryCount())),
+                        index.entryCount())),
             status.indexes().stream()
                 .flatMap(StatusText::formatProblems)
                 .collect(Collectors.joining("\n")),

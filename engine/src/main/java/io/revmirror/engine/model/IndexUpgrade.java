@@ -2,7 +2,6 @@ package io.revmirror.engine.model;
 
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -32,15 +31,8 @@ public record IndexUpgrade(
   public static final IndexUpgrade NONE =
       new IndexUpgrade(Phase.COMPLETE, 0, false, List.of(), false);
 
-  /**
-   * Set in the stored {@code startRevision} of an index that has its empty joins. Mirrors of
-   * earlier versions preserve that field in their digests and caches, but would drop a new one.
-   */
+  /** Set in the stored {@code startRevision} of an index that has its empty joins. */
   private static final long EMPTY_JOINS_FLAG = 1L << 62;
-
-  /** Version 0.4.0 does not know {@code omitsEmptyJoins}, but refuses queries because of this. */
-  private static final IndexViolation EMPTY_JOINS_VIOLATION =
-      new IndexViolation(new byte[0], new byte[0], "the index may omit rows with empty arrays");
 
   /** The phases in their order. CHECKING is skipped unless {@code needsCheck} is true. */
   public enum Phase {
@@ -60,16 +52,6 @@ public record IndexUpgrade(
 
   public IndexUpgrade withOmitsEmptyJoins(boolean newOmitsEmptyJoins) {
     return new IndexUpgrade(phase, startRevision, needsCheck, violations, newOmitsEmptyJoins);
-  }
-
-  /** Returns this state with a violation of the empty key exactly while only empty joins remain. */
-  public IndexUpgrade updateEmptyJoinsViolation() {
-    List<IndexViolation> updated = new ArrayList<>(violations);
-    updated.remove(EMPTY_JOINS_VIOLATION);
-    if (omitsEmptyJoins && phase == Phase.COMPLETE && updated.size() < MAX_VIOLATION_COUNT) {
-      updated.addFirst(EMPTY_JOINS_VIOLATION);
-    }
-    return new IndexUpgrade(phase, startRevision, needsCheck, updated, omitsEmptyJoins);
   }
 
   /** Returns whether the repair has yet to reach some rows. */

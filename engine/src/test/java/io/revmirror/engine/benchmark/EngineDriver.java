@@ -5,11 +5,8 @@ import io.revmirror.engine.EngineView;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.store.OffHeapEngine;
-import java.lang.reflect.Method;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -21,11 +18,6 @@ public final class EngineDriver implements BiFunction<String, List<byte[]>, Long
   private static final int HISTORY_REVISIONS = Integer.getInteger("historyRevisions", 0);
 
   private final Engine engine = OffHeapEngine.createEmpty(1, 0);
-  private final Method applyBatches =
-      Arrays.stream(Engine.class.getMethods())
-          .filter(method -> method.getName().equals("applyBatches"))
-          .findAny()
-          .orElseThrow();
   private long checksum;
 
   @Override
@@ -39,16 +31,8 @@ public final class EngineDriver implements BiFunction<String, List<byte[]>, Long
   }
 
   private LongSupplier prepareGroup(List<ChangeBatch> batches) {
-    // Version 0.2.0 takes a callback as a second argument.
-    Consumer<EngineView> onApplied = _ -> {};
-    Object[] arguments =
-        Arrays.copyOf(new Object[] {batches, onApplied}, applyBatches.getParameterCount());
     return () -> {
-      try {
-        applyBatches.invoke(engine, arguments);
-      } catch (ReflectiveOperationException e) {
-        throw new IllegalStateException("applyBatches failed", e);
-      }
+      engine.applyBatches(batches);
       if (HISTORY_REVISIONS > 0) {
         engine.retainRowHistoryFrom(engine.getRevision() - HISTORY_REVISIONS);
       }

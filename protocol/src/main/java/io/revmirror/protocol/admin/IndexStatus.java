@@ -10,8 +10,7 @@ import io.revmirror.engine.model.IndexState;
  * @param indexedRowCount how many of the {@code coveredRowCount} rows the backfill has passed
  * @param failure one line for each problem: a failed build, a violating row or an unfinished
  *     upgrade
- * @param entryCount counts an entry once for each of its rows; {@link #UNKNOWN_COUNT} from a 0.3.0
- *     node
+ * @param entryCount counts an entry once for each of its rows; {@link NodeStatus} encodes it
  */
 public record IndexStatus(
     String name,
@@ -20,7 +19,6 @@ public record IndexStatus(
     long coveredRowCount,
     String failure,
     long entryCount) {
-  public static final long UNKNOWN_COUNT = -1;
 
   public static IndexStatus readFrom(ByteReader reader) {
     return new IndexStatus(
@@ -29,7 +27,7 @@ public record IndexStatus(
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readString(),
-        UNKNOWN_COUNT);
+        0);
   }
 
   IndexStatus withEntryCount(long count) {

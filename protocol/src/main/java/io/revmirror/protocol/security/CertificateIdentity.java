@@ -125,7 +125,7 @@ public final class CertificateIdentity {
 
   /**
    * Returns the name and then the aliases: the common names of the subject, most specific first.
-   * The whole subject follows if no part has the type CN, because 0.4.0 uses it as the name then.
+   * The whole subject follows if no part has the type CN, because a stored revocation may name it.
    */
   static List<String> getNames(X509Certificate certificate) {
     String subject = certificate.getSubjectX500Principal().getName();

@@ -52,7 +52,7 @@ public final class IndexStatuses {
       case CHECKING -> parts.add("further rows may violate the index");
       case COMPLETE -> {
         if (upgrade.omitsEmptyJoins()) {
-          parts.add("gains the entries of rows with empty arrays once every member runs 0.5.0");
+          parts.add("adding the entries of rows with empty arrays");
         }
       }
     }

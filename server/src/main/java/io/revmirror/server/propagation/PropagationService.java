@@ -52,7 +52,7 @@ public final class PropagationService {
           "revision " + revision + " is above the store's revision " + storeRevision);
     }
     if (SkippedRange.isLost(revision, raft.getSkippedRanges())) {
-      // With any other code, a client before 0.5.0 repeats the request until its timeout.
+
       return new Failure(ErrorCode.FUTURE_REVISION, SkippedRange.createRefusal(revision).message());
     }
     if (SkippedRange.isOmitted(revision, raft.getSkippedRanges())) {

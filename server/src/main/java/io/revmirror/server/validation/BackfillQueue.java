@@ -88,9 +88,7 @@ final class BackfillQueue {
       if (!index.isReady() && !allowsGrowth) {
         continue;
       }
-      IndexUpgrade upgrade = index.upgrade();
-      if (upgrade.phase() == Phase.PENDING
-          || (index.isReady() && !upgrade.equals(upgrade.updateEmptyJoinsViolation()))) {
+      if (index.upgrade().phase() == Phase.PENDING) {
         return index;
       }
       if ((hasWork(index) || canAddEmptyJoins(index))

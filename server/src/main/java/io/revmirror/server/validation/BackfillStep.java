@@ -58,8 +58,7 @@ public final class BackfillStep {
       new IndexCounts(pending, scan.getMemberChanges()).checkUniqueIndexes();
       IndexDefinition advanced =
           nextCursor == null
-              ? IndexDefinition.ofReady(index.id(), spec)
-                  .withUpgrade(index.upgrade().updateEmptyJoinsViolation())
+              ? IndexDefinition.ofReady(index.id(), spec).withUpgrade(index.upgrade())
               : index.withProgress(nextCursor, index.upgrade());
       return new ChangeSet(
           revision, List.of(), scan.getMemberChanges(), new CatalogChange(null, advanced));

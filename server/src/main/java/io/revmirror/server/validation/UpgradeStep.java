@@ -62,8 +62,7 @@ final class UpgradeStep {
         pending.getRevision() + 1,
         List.of(),
         scan.getMemberChanges(),
-        new CatalogChange(
-            null, advanced.withUpgrade(advanced.upgrade().updateEmptyJoinsViolation())));
+        new CatalogChange(null, advanced));
   }
 
   private IndexDefinition repairRows() {

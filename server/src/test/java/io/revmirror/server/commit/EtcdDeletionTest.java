@@ -107,7 +107,7 @@ class EtcdDeletionTest {
   }
 
   @Test
-  void version040ReadsAnEmptyRange() {
+  void storedDeletionStartsWithAnEmptyRange() {
     submitDeletions(List.of("ann"));
     commitOtherRow();
     ChangeCursor cursor = leader.getLastBatch().openCursor();

@@ -7,6 +7,7 @@ import io.revmirror.bench.driver.TargetWriter;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.View;
 import io.revmirror.client.admin.AdminClient;
+import io.revmirror.client.internal.admin.DefaultNodeReport;
 import io.revmirror.engine.model.FieldType;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
@@ -34,7 +35,7 @@ public final class RevmirrorWriter extends RevmirrorClient<StoreClient> implemen
   @Override
   public long readLeaderTerm() {
     try (AdminClient admin = AdminClient.create(endpoints, tls)) {
-      return requireNonNull(NodeStatuses.getStatus(admin.waitForLeader(LEADER_TIMEOUT).join()))
+      return requireNonNull(DefaultNodeReport.getStatus(admin.waitForLeader(LEADER_TIMEOUT).join()))
           .topology()
           .term();
     }

@@ -13,6 +13,7 @@ import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.IndexState;
 import io.revmirror.engine.model.IndexUpgrade;
+import io.revmirror.engine.model.IndexViolation;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.engine.model.TransactionId;
@@ -37,7 +38,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An index that was stored without its empty joins is repaired by the next leader. */
-class MixedVersionIndexTest {
+class EmptyJoinRepairTest {
   private static final int ROW_COUNT = 3000;
   private static final IndexSpec BY_USER =
       IndexSpec.of(
@@ -145,7 +146,8 @@ class MixedVersionIndexTest {
   }
 
   /**
-   * Commits {@link #BY_USER} and its rows as 0.4.0 stored them, and a row that it does not cover.
+   * Commits {@link #BY_USER} and its rows as 0.5.0 stored them beside a 0.4.0 node, and a row that
+   * it does not cover.
    */
   private void inheritIndex(
       int rowCount,
@@ -154,7 +156,15 @@ class MixedVersionIndexTest {
       IndexDefinition... otherIndexes) {
     IndexDefinition index =
         IndexDefinition.ofReady(1, BY_USER)
-            .withUpgrade(IndexUpgrade.NONE.withOmitsEmptyJoins(true));
+            .withUpgrade(
+                new IndexUpgrade(
+                    IndexUpgrade.Phase.COMPLETE,
+                    0,
+                    false,
+                    List.of(
+                        new IndexViolation(
+                            new byte[0], new byte[0], "the index may omit rows with empty arrays")),
+                    true));
     ChangeBatchBuilder batch =
         new ChangeBatchBuilder(leader.getView().getRevision(), leader.getView().getHistoryHash());
     for (IndexDefinition stored :
