@@ -92,6 +92,7 @@ the performance targets, which are [under Measurements](#measurements).
 
 ## Client library
 
+- [tools-module](tools-module.md): The admin client, backups and reverts are a second jar with the same packages.
 - [client-design](client-design.md): Connect to every node, resolve an interrupted attempt instead of resending it, and run one state machine for all calls.
 - [client-identity](client-identity.md): Trust the cluster of most endpoints, and a new leader only once it has the revisions that the process has seen.
 - [client-hosts](client-hosts.md): After an error such as an exhausted heap, replace threads and sockets but keep an intact copy.

@@ -17,6 +17,7 @@
   <modules>
     <module>client</module>
     <module>server</module>
+    <module>tools</module>
   </modules>
 
   <properties>
@@ -97,6 +98,25 @@
                     </manifestEntries>
                   </transformer>
                 </transformers>
+              </configuration>
+            </execution>
+          </executions>
+        </plugin>
+        <plugin>
+          <groupId>org.moditect</groupId>
+          <artifactId>moditect-maven-plugin</artifactId>
+          <version>1.3.0.Final</version>
+          <executions>
+            <execution>
+              <phase>package</phase>
+              <goals>
+                <goal>add-module-info</goal>
+              </goals>
+              <configuration>
+                <overwriteExistingFiles>true</overwriteExistingFiles>
+                <module>
+                  <moduleInfoFile>src/main/module/module-info.java</moduleInfoFile>
+                </module>
               </configuration>
             </execution>
           </executions>

@@ -27,6 +27,11 @@
       <artifactId>revmirror-client</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.revmirror</groupId>
+      <artifactId>revmirror-tools</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <!-- Serves HTTP with Netty 4.1 and its epoll transport. -->
     <dependency>
       <groupId>org.springframework.boot</groupId>

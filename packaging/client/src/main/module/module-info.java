@@ -23,6 +23,43 @@ module io.revmirror.client {
   exports io.revmirror.protocol.security;
   exports io.revmirror.protocol.trace;
 
+  exports io.revmirror.client.internal to
+      io.revmirror.tools;
+  exports io.revmirror.client.internal.cluster to
+      io.revmirror.tools;
+  exports io.revmirror.client.internal.support to
+      io.revmirror.tools;
+  exports io.revmirror.client.internal.sync to
+      io.revmirror.tools;
+  exports io.revmirror.client.internal.transaction to
+      io.revmirror.tools;
+  exports io.revmirror.engine to
+      io.revmirror.tools;
+  exports io.revmirror.engine.batch to
+      io.revmirror.tools;
+  exports io.revmirror.engine.codec to
+      io.revmirror.tools;
+  exports io.revmirror.engine.disk to
+      io.revmirror.tools;
+  exports io.revmirror.engine.extract to
+      io.revmirror.tools;
+  exports io.revmirror.engine.row to
+      io.revmirror.tools;
+  exports io.revmirror.protocol.commit to
+      io.revmirror.tools;
+  exports io.revmirror.protocol.read to
+      io.revmirror.tools;
+  exports io.revmirror.protocol.rpc to
+      io.revmirror.tools;
+  exports io.revmirror.protocol.runtime to
+      io.revmirror.tools;
+  exports io.revmirror.protocol.snapshot to
+      io.revmirror.tools;
+  exports io.revmirror.protocol.stream to
+      io.revmirror.tools;
+  exports io.revmirror.protocol.transfer to
+      io.revmirror.tools;
+
   uses io.revmirror.client.ClientProvider;
 
   provides io.revmirror.client.ClientProvider with

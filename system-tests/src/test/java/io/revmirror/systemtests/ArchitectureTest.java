@@ -1,5 +1,8 @@
 package io.revmirror.systemtests;
 
+import com.tngtech.archunit.base.DescribedPredicate;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
@@ -33,6 +36,13 @@ final class ArchitectureTest {
           .withImportOption(location -> !location.contains("-tests.jar"))
           .importPackages("io.revmirror");
 
+  /** The tools are in a module of their own, but under the client's package. */
+  private static final DescribedPredicate<JavaClass> IS_TOOL =
+      resideInAnyPackage(
+          "io.revmirror.client.admin..",
+          "io.revmirror.client.history..",
+          "io.revmirror.client.internal.admin..", "io.revmirror.client.internal.history..", "io.revmirror.client.internal.revert..");
+
   @Test
   void modulesUseOnlyTheirDeclaredDependencies() {
     layeredArchitecture()
@@ -46,7 +56,9 @@ final class ArchitectureTest {
         .layer("server")
         .definedBy("io.revmirror.server..")
         .layer("client")
-        .definedBy("io.revmirror.client..")
+        .definedBy(resideInAPackage("io.revmirror.client..").and(not(IS_TOOL)))
+        .layer("tools")
+        .definedBy(IS_TOOL)
         .optionalLayer("etcd-api")
         .definedBy("io.revmirror.etcd..")
         .layer("cli")
@@ -61,6 +73,8 @@ final class ArchitectureTest {
         .mayOnlyAccessLayers("engine", "raft", "protocol")
         .whereLayer("client")
         .mayOnlyAccessLayers("engine", "protocol")
+        .whereLayer("tools")
+        .mayOnlyAccessLayers("engine", "protocol", "client")
         .whereLayer("etcd-api")
         .mayOnlyAccessLayers("engine", "protocol", "server")
         .check(CLASSES);
@@ -73,8 +87,7 @@ final class ArchitectureTest {
 
   @Test
   void clientApiMentionsOnlyExportedTypes() throws IOException {
-    String descriptor =
-        Files.readString(Path.of("../packaging/client/src/main/module/module-info.java"));
+    String descriptor = readDescriptor("client") + readDescriptor("tools");
     Predicate<JavaClass> isExported =
         type -> descriptor.contains("exports " + type.getPackageName() + ";");
     List<JavaClass> apiClasses =
@@ -98,6 +111,26 @@ final class ArchitectureTest {
           .as("unexported types in %s", apiClass.getName())
           .isEmpty();
     }
+  }
+
+  @Test
+  void clientModuleExportsEachPackageThatTheToolsUse() throws IOException {
+    String descriptor = readDescriptor("client");
+
+    assertThat(
+            CLASSES.that(IS_TOOL).stream()
+                .flatMap(type -> type.getDirectDependenciesFromSelf().stream())
+                .map(dependency -> dependency.getTargetClass().getBaseComponentType())
+                .filter(not(IS_TOOL))
+                .map(JavaClass::getPackageName)
+                .filter(name -> name.matches("(io[.](revmirror|netty)|com[.](fasterxml|dynatrace)).*"))
+                .distinct())
+        .isNotEmpty()
+        .allMatch(
+            name ->
+                descriptor.contains("exports " + name + ";")
+                    || descriptor.contains("exports " + name + " to"),
+            "is exported in packaging/client/src/main/module/module-info.java");
   }
 
   @Test
@@ -146,6 +179,10 @@ final class ArchitectureTest {
         .dependOnClassesThat()
         .resideInAPackage("io.grpc..")
         .check(CLASSES);
+  }
+
+  private static String readDescriptor(String jarName) throws IOException {
+    return Files.readString(Path.of("../packaging", jarName, "src/main/module/module-info.java"));
   }
 
   private static Stream<JavaType> streamSignatureTypes(JavaClass type) {

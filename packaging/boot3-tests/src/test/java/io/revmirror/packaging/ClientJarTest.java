@@ -1,5 +1,7 @@
 package io.revmirror.packaging;
 
+import java.util.List;
+import io.revmirror.client.admin.AdminClient;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -33,7 +35,7 @@ class ClientJarTest {
       Pattern.compile("(?<!shaded/)(io/netty|com/dynatrace|com/fasterxml/jackson/core)/");
 
   @ParameterizedTest
-  @ValueSource(classes = {Mirror.class, EmbeddedCluster.class})
+  @ValueSource(classes = {Mirror.class, AdminClient.class, EmbeddedCluster.class})
   void classesReferOnlyToRelocatedLibraries(Class<?> type) throws IOException {
     try (ZipFile jar = new ZipFile(findJarFile(type))) {
       for (ZipEntry entry : Collections.list(jar.entries())) {
@@ -48,19 +50,39 @@ class ClientJarTest {
   }
 
   @Test
-  void runsOnTheModulePath(@TempDir Path directory) throws Exception {
+  void clientJarHasNoOperatorTools() throws IOException {
+    try (ZipFile jar = new ZipFile(findJarFile(Mirror.class))) {
+      assertThat(jar.stream().map(ZipEntry::getName))
+          .noneMatch(name -> name.matches(".*client[/.](internal/)?(admin|history|revert)[/.].*"));
+    }
+  }
+
+  @Test
+  void clientRunsOnTheModulePath(@TempDir Path directory) throws Exception {
+    assertThat(runModularApplication("modular-application", List.of(Mirror.class), directory))
+        .endsWith("Device[owner=acme]\n");
+  }
+
+  @Test
+  void toolsRunOnTheModulePath(@TempDir Path directory) throws Exception {
+    assertThat(
+            runModularApplication(
+                "modular-tool", List.of(Mirror.class, AdminClient.class), directory))
+        .endsWith("1 node, role viewer\n");
+  }
+
+  /** Returns the output of the application in {@code src/test/NAME}. */
+  private static String runModularApplication(String name, List<Class<?>> jarTypes, Path directory)
+      throws Exception {
     String modulePath =
-        Stream.of(
-                Mirror.class,
-                ObjectMapper.class,
-                JsonParser.class,
-                JsonProperty.class,
-                Zstd.class,
-                Logger.class)
+        Stream.concat(
+                jarTypes.stream(),
+                Stream.of(
+                    ObjectMapper.class, JsonParser.class, JsonProperty.class, Zstd.class, Logger.class))
             .map(type -> findJarFile(type).getPath())
             .collect(Collectors.joining(File.pathSeparator));
     String classes = directory.resolve("classes").toString();
-    String sources = "src/test/modular-application/";
+    String sources = "src/test/" + name + "/";
     assertThat(
             ToolProvider.getSystemJavaCompiler()
                 .run(
@@ -82,13 +104,13 @@ class ClientJarTest {
                   "--module-path=" + modulePath + File.pathSeparator + classes,
                   "--enable-native-access=io.revmirror.client,com.github.luben.zstd_jni",
                   "--module=application/application.Main",
-                  store.getEndpoints().getFirst().toString())
+                  store.getEndpoints().getFirst().toString(), directory.resolve("backup").toString())
               .redirectErrorStream(true)
               .start();
 
-      assertThat(new String(process.getInputStream().readAllBytes(), UTF_8))
-          .endsWith("Device[owner=acme]\n");
-      assertThat(process.waitFor()).isZero();
+      String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+      assertThat(process.waitFor()).as(output).isZero();
+      return output;
     }
   }
 

@@ -7,6 +7,7 @@ public final class Services {
   private Services() {}
 
   public static <S> S loadService(Class<S> type) {
+    Services.class.getModule().addUses(type); // The type may belong to the tools' module.
     return ServiceLoader.load(type, type.getClassLoader())
         .findFirst()
         .orElseThrow(
@@ -14,6 +15,6 @@ public final class Services {
                 new IllegalStateException(
                     "the resource META-INF/services/"
                         + type.getName()
-                        + " of revmirror-client is missing"));
+                        + " of Revmirror is missing"));
   }
 }
