@@ -25,6 +25,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [background-priority](background-priority.md): Threads that write or load chunks yield often, instead of running at a lower priority.
 - [quotas](quotas.md): Each node reports its memory and disk limits, and the leader refuses growing writes before they are exhausted.
 - [revert-review](revert-review.md): A delete that finds no row is a write; a revert lists its rows and applies a reviewed plan.
+- [revert-needs-review](revert-needs-review.md): The store cannot know which change grants, so a revert restores only the rows of a plan or named keys.
 - [history](history.md): Batches carry each commit's origin; history and revert work from a continuous backup.
 - [backup-faults](backup-faults.md): A backup trusts no single wall clock, outlasts lost files and a full disk, and records the revoked identities.
 
@@ -307,7 +308,6 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-revert-after-empty-etcd-delete](bug-revert-after-empty-etcd-delete.md): `revert --yes` restored a grant whose revocation through the etcd API had found no row.
 - [bug-revert-after-undone-revert](bug-revert-after-undone-revert.md): After a revert had been reverted, repeating it reported that the job's rows needed no change.
 - [bug-revert-after-unrelated-delete](bug-revert-after-unrelated-delete.md): After a job deleted a whole table, one delete in the next table made `revert` skip every row.
-- [bug-revert-after-untraced-revocation](bug-revert-after-untraced-revocation.md): `revert --yes` restored a grant that had been revoked through an index query, through etcd, or by a 0.3.0 application.
 - [bug-revert-slow-beside-etcd-writers](bug-revert-slow-beside-etcd-writers.md): Open: steady etcd updates of an integer or instant index slow a revert into it.
 - [bug-revert-with-damaged-snapshot](bug-revert-with-damaged-snapshot.md): `revert` failed on a damaged snapshot for which an earlier one could substitute.
 - [bug-revert-with-truncated-segment](bug-revert-with-truncated-segment.md): With a truncated segment, `revert` left a job's rows and counted them as needing no change.

@@ -1,6 +1,6 @@
 # `revert --yes` restored a grant whose revocation through the etcd API had found no row.
 
-It remained of [untraced revocations](bug-revert-after-untraced-revocation.md), which a model testing the operator's tools found. A job deleted a grant, `etcdctl del` of that key
+It remained of [untraced revocations](revert-needs-review.md), which a model testing the operator's tools found. A job deleted a grant, `etcdctl del` of that key
 returned 0, and the revert of the job restored it. So it did after a range delete that found rows only in other tables.
 
 **Cause.** An etcd delete committed only the rows that it found. As in etcd, one that finds none takes no revision, and the stream and the backup hold only commits.

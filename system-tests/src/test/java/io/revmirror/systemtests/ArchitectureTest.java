@@ -1,15 +1,15 @@
 package io.revmirror.systemtests;
 
-import com.tngtech.archunit.base.DescribedPredicate;
-import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaCodeUnit;
@@ -41,7 +41,9 @@ final class ArchitectureTest {
       resideInAnyPackage(
           "io.revmirror.client.admin..",
           "io.revmirror.client.history..",
-          "io.revmirror.client.internal.admin..", "io.revmirror.client.internal.history..", "io.revmirror.client.internal.revert..");
+          "io.revmirror.client.internal.admin..",
+          "io.revmirror.client.internal.history..",
+          "io.revmirror.client.internal.revert..");
 
   @Test
   void modulesUseOnlyTheirDeclaredDependencies() {
@@ -123,7 +125,8 @@ final class ArchitectureTest {
                 .map(dependency -> dependency.getTargetClass().getBaseComponentType())
                 .filter(not(IS_TOOL))
                 .map(JavaClass::getPackageName)
-                .filter(name -> name.matches("(io[.](revmirror|netty)|com[.](fasterxml|dynatrace)).*"))
+                .filter(
+                    name -> name.matches("(io[.](revmirror|netty)|com[.](fasterxml|dynatrace)).*"))
                 .distinct())
         .isNotEmpty()
         .allMatch(

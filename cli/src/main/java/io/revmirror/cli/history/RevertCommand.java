@@ -16,10 +16,12 @@ import io.revmirror.client.history.Revert;
 import io.revmirror.client.history.model.PendingRow;
 import io.revmirror.client.history.model.RevertResult;
 import io.revmirror.client.history.model.SkippedRow;
+import io.revmirror.engine.model.Keys;
 import io.revmirror.protocol.ErrorCode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.UUID;
@@ -48,7 +50,9 @@ public final class RevertCommand extends Subcommand {
 
   @Mixin ReasonOption reason;
 
-  @Option(names = "--yes", description = "Restore the rows instead of previewing them.")
+  @Option(
+      names = "--yes",
+      description = "Restore the rows of --plan or --key instead of previewing them.")
   boolean isConfirmed;
 
   @Option(
@@ -64,6 +68,12 @@ public final class RevertCommand extends Subcommand {
   @Nullable Path planFile;
 
   @Option(
+      names = "--key",
+      paramLabel = "KEY",
+      description = "Restore only the row with this key. Repeatable.")
+  List<String> keys = new ArrayList<>();
+
+  @Option(
       names = "--include-possibly-revoked",
       description =
           "Also restore the rows that a later commit may have revoked. Review them first.")
@@ -77,6 +87,10 @@ public final class RevertCommand extends Subcommand {
     }
     if (isConfirmed && outputPlanFile != null) {
       throw new UsageException("--save-plan is for a preview; apply it with --plan and --yes");
+    }
+    if (isConfirmed && planFile == null && keys.isEmpty()) {
+      throw new UsageException(
+          "--yes needs a reviewed --plan or --key, because a revert can undo a revocation that wrote nothing; write a plan with --save-plan FILE, and delete the lines of the rows that must stay as they are");
     }
     List<PendingRow> reviewedRows = planFile == null ? null : PlanFile.readRows(planFile);
     BackupArchive archive = BackupArchive.open(options.directory);
@@ -98,6 +112,9 @@ public final class RevertCommand extends Subcommand {
       }
       if (reviewedRows != null) {
         revert.retainRows(reviewedRows);
+      }
+      if (!keys.isEmpty()) {
+        revert.retainKeys(keys.stream().map(Keys::fromString).toList());
       }
       RevertResult preview = revert.preview();
       if (isConfirmed) {
@@ -151,7 +168,7 @@ public final class RevertCommand extends Subcommand {
         .anyMatch(row -> row.getCause() == SkippedRow.Cause.POSSIBLY_REVOKED)) {
       getErrorOutput()
           .println(
-              "some rows are skipped as possibly revoked; after a review, --include-possibly-revoked restores them");
+              "some rows are skipped as possibly revoked; --include-possibly-revoked lists them for review");
     }
   }
 
@@ -174,10 +191,16 @@ public final class RevertCommand extends Subcommand {
       return "reverted %d rows by revision %d"
           .formatted(outcome.revertedCount(), outcome.revision());
     }
-    return outputPlanFile == null
-        ? "nothing was changed; add --yes to revert %d rows".formatted(outcome.revertedCount())
-        : "nothing was changed; review the %d rows in %s, then pass it as --plan with --yes"
-            .formatted(outcome.revertedCount(), outputPlanFile);
+    if (outputPlanFile != null) {
+      return "nothing was changed; review the %d rows in %s, then pass it as --plan with --yes"
+          .formatted(outcome.revertedCount(), outputPlanFile);
+    }
+    return "nothing was changed; add %s to revert %d rows"
+        .formatted(
+            planFile == null && keys.isEmpty()
+                ? "--save-plan FILE, or --key KEY and --yes,"
+                : "--yes",
+            outcome.revertedCount());
   }
 
   private static String formatSkippedRow(SkippedRow row) {

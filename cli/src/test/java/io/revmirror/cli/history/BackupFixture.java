@@ -1,6 +1,7 @@
 package io.revmirror.cli.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
 import io.revmirror.cli.CommandRun;
@@ -18,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -141,6 +143,20 @@ abstract class BackupFixture {
 
   CommandRun runOnBackup(String words) {
     return runCommand(words, "--backup", backupDirectory);
+  }
+
+  /**
+   * Applies the revert {@code words} with an unreviewed plan, which also has the possibly revoked
+   * rows. The plan is empty if the preview fails.
+   */
+  CommandRun applyWholePlan(String words) {
+    Path planFile = directory.resolve("plan-" + UUID.randomUUID());
+    String flag = " --include-possibly-revoked";
+    runOnBackup(words.replace(flag, "") + flag + " --save-plan=" + planFile).exitCode().join();
+    if (Files.notExists(planFile)) {
+      assertThatCode(() -> Files.createFile(planFile)).doesNotThrowAnyException();
+    }
+    return runOnBackup(words + " --yes --plan=" + planFile);
   }
 
   static String getErrorCode(CommandRun run) {

@@ -96,8 +96,7 @@ class ContinuousBackupTest extends BackupFixture {
     assertThat(getErrorCode(runCommand("backup", "--continuous", backupDirectory)))
         .isEqualTo("CLUSTER_MISMATCH");
     assertThat(
-            getErrorCode(
-                runOnBackup("revert --yes --from-revision=2 --to-revision=" + grantRevision)))
+            getErrorCode(applyWholePlan("revert --from-revision=2 --to-revision=" + grantRevision)))
         .isEqualTo("CLUSTER_MISMATCH");
     assertThat(getErrorCode(runCommand("backup", "--continuous", directory)))
         .isEqualTo("PRECONDITION_FAILED");
@@ -312,7 +311,7 @@ class ContinuousBackupTest extends BackupFixture {
     String period = " --from-time=" + time + " --to-time=" + time.plusMillis(1);
     assertThat(runOnBackup("history a" + period).waitForJson(0).get("changes")).isEmpty();
     assertThat(runOnBackup("history" + period).waitForJson(0).get("writers")).isEmpty();
-    assertThat(getErrorCode(runOnBackup("revert --yes" + period))).isEqualTo("INVALID_REQUEST");
+    assertThat(getErrorCode(applyWholePlan("revert" + period))).isEqualTo("INVALID_REQUEST");
     assertThat(
             runOnBackup("history a --from-revision=3 --to-revision=2")
                 .waitForJson(2)
@@ -337,8 +336,7 @@ class ContinuousBackupTest extends BackupFixture {
 
     assertThat(backup.listGaps()).containsExactly(new HistoryGap(3, 4));
     for (String words :
-        List.of(
-            "history a", "export --revision=3", "revert --yes --from-revision=4 --to-revision=5")) {
+        List.of("history a", "export --revision=3", "revert --from-revision=4 --to-revision=5")) {
       assertThat(runOnBackup(words).waitForJson(1).get("message").asText())
           .contains("gap: it lacks revisions 3 to 4");
     }
@@ -347,7 +345,7 @@ class ContinuousBackupTest extends BackupFixture {
     await()
         .atMost(TIMEOUT)
         .until(() -> Files.exists(backupDirectory.resolve("0000000000000000005.snapshot")));
-    runOnBackup("revert --yes --from-revision=5 --to-revision=5").waitForJson(0);
+    applyWholePlan("revert --from-revision=5 --to-revision=5").waitForJson(0);
     assertThat(readRows()).isEqualTo(Map.of("a", "4"));
     assertThat(ContinuousBackup.readSchedule(backupDirectory)).isEqualTo(schedule);
   }

@@ -102,8 +102,8 @@ class EtcdRevocationTest extends BackupFixture {
 
   private JsonNode revertJob(long firstRevision, long lastRevision, String options) {
     waitUntilSaved();
-    return runOnBackup(
-            "revert --yes --from-revision=%d --to-revision=%d%s"
+    return applyWholePlan(
+            "revert --from-revision=%d --to-revision=%d%s"
                 .formatted(firstRevision, lastRevision, options))
         .waitForJson(0);
   }

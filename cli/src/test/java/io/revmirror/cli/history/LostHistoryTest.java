@@ -12,8 +12,7 @@ import org.junit.jupiter.api.Test;
 
 /** A saved job is lost, and a revocation has reused its revisions, as after a vouch of 0.4.0. */
 class LostHistoryTest extends BackupFixture {
-  private static final String REVERT =
-      "revert --yes --with-reason=job --from-revision=3 --to-revision=4";
+  private static final String REVERT = "revert --with-reason=job --from-revision=3 --to-revision=4";
 
   @BeforeEach
   void replaceHistory() throws IOException {
@@ -34,7 +33,7 @@ class LostHistoryTest extends BackupFixture {
 
   @Test
   void revertChangesNothing() {
-    assertThat(getErrorCode(runOnBackup(REVERT))).isEqualTo("HISTORY_MISMATCH");
+    assertThat(getErrorCode(applyWholePlan(REVERT))).isEqualTo("HISTORY_MISMATCH");
     assertThat(readRows()).containsOnlyKeys("revoked");
   }
 
@@ -42,7 +41,7 @@ class LostHistoryTest extends BackupFixture {
   void revertAfterACompactionSkipsEveryRow() throws IOException {
     vouchAndCompact();
 
-    assertThat(runOnBackup(REVERT).waitForJson(0).get("skipped_causes"))
+    assertThat(applyWholePlan(REVERT).waitForJson(0).get("skipped_causes"))
         .map(JsonNode::asText)
         .containsExactly("UNVERIFIABLE", "UNVERIFIABLE");
     assertThat(readRows()).containsOnlyKeys("revoked", "other");

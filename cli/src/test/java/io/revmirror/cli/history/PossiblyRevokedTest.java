@@ -101,7 +101,7 @@ class PossiblyRevokedTest extends BackupFixture {
     commitWrites("revocation", "g/2");
     runCommand("compact").waitForJson(0);
 
-    assertPossiblyRevoked(runOnBackup(formatRevert(revision)).waitForJson(0), "g/1");
+    assertPossiblyRevoked(applyWholePlan(formatRevert(revision)).waitForJson(0), "g/1");
     assertThat(readRows()).containsEntry("other", "old");
   }
 
@@ -236,25 +236,9 @@ class PossiblyRevokedTest extends BackupFixture {
     }
   }
 
-  /** Such a revocation commits nothing. */
-  @Test
-  void revocationThatFindsNoRowIsKept() {
-    createIndex(IndexSpec.of("by_user", "g/", IndexField.ofJson("/u")));
-    commitWrites("", formatGrant("ann", 1));
-    long revision = commitWrites("job", "g/1");
-    client.write(
-        transaction ->
-            transaction
-                .findKeys(ROWS.getIndex("by_user"), "ann")
-                .forEach(key -> transaction.delete(ROWS, key)));
-
-    revertJob(revision, "");
-    ExpectedFailure.assertFails("g/1", () -> assertThat(readRows()).isEmpty());
-  }
-
   private JsonNode revertJob(long revision, String options) {
     waitUntilSaved();
-    return runOnBackup(formatRevert(revision) + options).waitForJson(0);
+    return applyWholePlan(formatRevert(revision) + options).waitForJson(0);
   }
 
   private void createIndex(IndexSpec spec) {
@@ -269,7 +253,7 @@ class PossiblyRevokedTest extends BackupFixture {
   }
 
   private static String formatRevert(long revision) {
-    return "revert --yes --from-revision=%d --to-revision=%<d".formatted(revision);
+    return "revert --from-revision=%d --to-revision=%<d".formatted(revision);
   }
 
   /** Returns the plan that restores {@code g/1}, which a job has deleted from an integer index. */

@@ -24,8 +24,7 @@ class RenumberedRowsTest extends BackupFixture {
     commitWrites("renumber rows after a vouch", "b=job");
 
     JsonNode result =
-        runOnBackup("revert --yes --with-reason=job --from-revision=3 --to-revision=3")
-            .waitForJson(0);
+        applyWholePlan("revert --with-reason=job --from-revision=3 --to-revision=3").waitForJson(0);
 
     assertThat(result.get("skipped_causes")).map(JsonNode::asText).containsExactly("CHANGED");
     assertThat(readRows()).isEqualTo(Map.of("a", "old", "b", "job", "key", "new"));

@@ -109,10 +109,10 @@ class RevertTest extends BackupFixture {
             + (includesPossiblyRevoked ? " --include-possibly-revoked" : "");
     assertThat(runOnBackup(words).waitForJson(0).get("pending_count").asLong())
         .isEqualTo(expectedCount);
-    runOnBackup(words.replace("loopback", "other") + " --yes").waitForJson(0);
+    applyWholePlan(words.replace("loopback", "other")).waitForJson(0);
     assertThat(readRows()).isEqualTo(rowsBefore);
     for (long revertedCount : new long[] {expectedCount, 0}) {
-      JsonNode result = runOnBackup(words + " --yes").waitForJson(0);
+      JsonNode result = applyWholePlan(words).waitForJson(0);
       assertThat(result.get("reverted_count").asLong()).isEqualTo(revertedCount);
       assertThat(result.get("skipped_keys")).map(JsonNode::asText).isEqualTo(expectedSkippedKeys);
       assertThat(readRows()).isEqualTo(expectedRows);
@@ -291,7 +291,7 @@ class RevertTest extends BackupFixture {
     commitWrites("", "deleted");
     runCommand("compact").waitForJson(0);
 
-    JsonNode result = runOnBackup("revert --yes --from-revision=3 --to-revision=3").waitForJson(0);
+    JsonNode result = applyWholePlan("revert --from-revision=3 --to-revision=3").waitForJson(0);
     assertThat(result.get("skipped_keys"))
         .map(JsonNode::asText)
         .containsExactly("changed", "deleted", "revoked");
@@ -318,7 +318,7 @@ class RevertTest extends BackupFixture {
     }
     runCommand("compact").waitForJson(0);
 
-    runOnBackup("revert --yes --from-revision=3 --to-revision=4").waitForJson(0);
+    applyWholePlan("revert --from-revision=3 --to-revision=4").waitForJson(0);
     assertThat(readRows()).isEqualTo(Map.of("a", "old", "b", "old", "other", "1"));
   }
 
@@ -330,7 +330,7 @@ class RevertTest extends BackupFixture {
     waitUntilSaved();
     corruptFile("0000000000000000002.snapshot");
 
-    runOnBackup("revert --yes --from-revision=3 --to-revision=3").waitForJson(0);
+    applyWholePlan("revert --from-revision=3 --to-revision=3").waitForJson(0);
     assertThat(readRows()).isEqualTo(Map.of("a", "old"));
   }
 
@@ -384,7 +384,7 @@ class RevertTest extends BackupFixture {
             "restore\tg/2\t{\"u\":[\"bob\"]}\t->\t{\"u\":[\"ann\",\"bob\"]}\tjoins by_user [\"ann\"]",
             "restore\tg/3\t{\"u\":\"eve\"}\t->\t(absent)",
             "restore\tg/4\t{}\t->\t{\"u\":\"bob\"}\tjoins by_user [\"bob\"]",
-            "nothing was changed; add --yes to revert 4 rows; 0 are skipped, and 0 need no change");
+            "nothing was changed; add --save-plan FILE, or --key KEY and --yes, to revert 4 rows; 0 are skipped, and 0 need no change");
   }
 
   @Test
@@ -443,8 +443,8 @@ class RevertTest extends BackupFixture {
     waitUntilSaved();
     JsonNode job = runOnBackup("history --with-reason=job").waitForJson(0).get("writers").get(0);
 
-    runOnBackup(
-            "revert --yes --with-reason=job --from-time=%s --to-time=%s"
+    applyWholePlan(
+            "revert --with-reason=job --from-time=%s --to-time=%s"
                 .formatted(job.get("from_time").asText(), job.get("to_time").asText()))
         .waitForJson(0);
     assertThat(readRows()).isEqualTo(Map.of("role", "viewer"));
@@ -461,8 +461,8 @@ class RevertTest extends BackupFixture {
     commitWrites("job", "c", "d");
 
     JsonNode result =
-        runOnBackup(
-                "revert --yes --with-reason=job --from-revision=%d --to-revision=%d"
+        applyWholePlan(
+                "revert --with-reason=job --from-revision=%d --to-revision=%d"
                     .formatted(firstRevision, waitUntilSaved()))
             .waitForJson(0);
     assertThat(result.get("skipped_keys"))
@@ -488,7 +488,7 @@ class RevertTest extends BackupFixture {
 
   @Test
   void revertWithABackupWithoutCommitsEnds() {
-    JsonNode result = runOnBackup("revert --yes --from-revision=1 --to-revision=1").waitForJson(0);
+    JsonNode result = applyWholePlan("revert --from-revision=1 --to-revision=1").waitForJson(0);
     assertThat(result.get("revision").asLong()).isEqualTo(1);
     assertThat(result.get("reverted_count").asLong()).isZero();
   }
@@ -572,8 +572,11 @@ class RevertTest extends BackupFixture {
   }
 
   private Revert prepareRevert(ChangeSelection selection) throws IOException {
-    return Revert.prepare(
-        BackupArchive.open(backupDirectory), selection, cluster.getEndpoints(), null);
+    Revert revert =
+        Revert.prepare(
+            BackupArchive.open(backupDirectory), selection, cluster.getEndpoints(), null);
+    revert.retainRows(revert.streamPendingRows().toList());
+    return revert;
   }
 
   private static ChangeSelection selectRevisions(long firstRevision, long lastRevision) {

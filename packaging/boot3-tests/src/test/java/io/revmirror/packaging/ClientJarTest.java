@@ -1,7 +1,5 @@
 package io.revmirror.packaging;
 
-import java.util.List;
-import io.revmirror.client.admin.AdminClient;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,12 +9,14 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.github.luben.zstd.Zstd;
 import io.revmirror.client.Mirror;
+import io.revmirror.client.admin.AdminClient;
 import io.revmirror.server.embedded.EmbeddedCluster;
 import java.io.File;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -78,7 +78,11 @@ class ClientJarTest {
         Stream.concat(
                 jarTypes.stream(),
                 Stream.of(
-                    ObjectMapper.class, JsonParser.class, JsonProperty.class, Zstd.class, Logger.class))
+                    ObjectMapper.class,
+                    JsonParser.class,
+                    JsonProperty.class,
+                    Zstd.class,
+                    Logger.class))
             .map(type -> findJarFile(type).getPath())
             .collect(Collectors.joining(File.pathSeparator));
     String classes = directory.resolve("classes").toString();
@@ -104,7 +108,8 @@ class ClientJarTest {
                   "--module-path=" + modulePath + File.pathSeparator + classes,
                   "--enable-native-access=io.revmirror.client,com.github.luben.zstd_jni",
                   "--module=application/application.Main",
-                  store.getEndpoints().getFirst().toString(), directory.resolve("backup").toString())
+                  store.getEndpoints().getFirst().toString(),
+                  directory.resolve("backup").toString())
               .redirectErrorStream(true)
               .start();
 

@@ -38,6 +38,10 @@ import org.jspecify.annotations.Nullable;
  * change is skipped, also if that change happens while the revert runs. So is a row that a later
  * commit may have revoked.
  *
+ * <p>The store cannot know which change grants a permission, and a revocation that finds its work
+ * done writes nothing. So {@link #apply} restores only the rows that the caller has passed to
+ * {@link #retainRows} or {@link #retainKeys}.
+ *
  * <p>A revert is not atomic. After a failure, prepare and apply the same selection again. It holds
  * each selected key with two values on the heap. Methods block, and are for one thread at a time.
  */
@@ -49,6 +53,7 @@ public final class Revert implements AutoCloseable {
   private final ClusterSelector selector;
   private final Environment environment;
   private final StoreClient client;
+  private boolean isReviewed;
   private @Nullable BatchStream stream;
   private CompletableFuture<?> streamEnd = new CompletableFuture<>();
 
@@ -122,10 +127,7 @@ public final class Revert implements AutoCloseable {
     return plan.streamPendingRows(client.read(View::listIndexes).value());
   }
 
-  /**
-   * Treats the rows that would be skipped as {@code POSSIBLY_REVOKED} as pending. Review them
-   * first, or limit them with {@link #retainRows}.
-   */
+  /** Treats the rows that would be skipped as {@code POSSIBLY_REVOKED} as pending. */
   public void includePossiblyRevokedRows() {
     plan.includePossiblyRevokedRows();
   }
@@ -140,16 +142,32 @@ public final class Revert implements AutoCloseable {
    */
   public void retainRows(Collection<PendingRow> reviewedRows) {
     plan.retainRows(reviewedRows);
+    isReviewed = true;
   }
 
   /**
-   * Restores the rows. Each commit's reason is {@code revert of FIRST-LAST.} followed by that of
-   * {@code options}.
+   * Like {@link #retainRows}, for the rows with {@code rawKeys}.
+   *
+   * @throws IllegalArgumentException if the selection has no change of one of them
+   */
+  public void retainKeys(Collection<byte[]> rawKeys) {
+    plan.retainKeys(rawKeys);
+    isReviewed = true;
+  }
+
+  /**
+   * Restores the retained rows. Each commit's reason is {@code revert of FIRST-LAST.} followed by
+   * that of {@code options}.
    *
    * @param progressListener receives the number of rows processed so far, on the calling thread. An
    *     exception from it ends the revert and propagates.
+   * @throws IllegalStateException if neither {@link #retainRows} nor {@link #retainKeys} was called
    */
   public RevertResult apply(TransactionOptions options, LongConsumer progressListener) {
+    if (!isReviewed) {
+      throw new IllegalStateException(
+          "a revert can undo a revocation that wrote nothing; pass the reviewed rows to retainRows, or their keys to retainKeys, before apply");
+    }
     TransactionOptions commitOptions =
         options.withReason((reasonPrefix + " " + options.getReason()).strip());
     waitUntilCurrent();

@@ -262,7 +262,6 @@ public final class RevertPlan {
 
   /** Skips all other rows, or throws without a change if a row is not one of this plan. */
   public synchronized void retainRows(Collection<PendingRow> reviewedRows) {
-    Set<RevertedRow> retainedRows = new HashSet<>();
     for (PendingRow reviewed : reviewedRows) {
       RevertedRow row = rowsByKey.get(ByteBuffer.wrap(reviewed.rawKey()));
       if (row == null
@@ -271,6 +270,19 @@ public final class RevertPlan {
         throw new IllegalArgumentException(
             "the reviewed row %s of revision %d was edited, or is from another selection"
                 .formatted(Keys.toDisplayString(reviewed.rawKey()), reviewed.revision()));
+      }
+    }
+    retainKeys(reviewedRows.stream().map(PendingRow::rawKey).toList());
+  }
+
+  /** Skips all other rows, or throws without a change if a key is not one of this plan. */
+  public synchronized void retainKeys(Collection<byte[]> keys) {
+    Set<RevertedRow> retainedRows = new HashSet<>();
+    for (byte[] key : keys) {
+      RevertedRow row = rowsByKey.get(ByteBuffer.wrap(key));
+      if (row == null) {
+        throw new IllegalArgumentException(
+            "the selected commits did not change the key " + Keys.toDisplayString(key));
       }
       retainedRows.add(row);
     }
