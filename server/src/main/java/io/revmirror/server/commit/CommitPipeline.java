@@ -15,14 +15,16 @@ import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.server.batch.Batcher;
 import io.revmirror.server.batch.DeferredReply;
+import io.revmirror.server.decision.Committer;
+import io.revmirror.server.decision.EtcdDeletionWindow;
+import io.revmirror.server.decision.Operation;
+import io.revmirror.server.decision.WriteOperation;
 import io.revmirror.server.lease.HotEntries;
 import io.revmirror.server.lease.LeaseManager;
 import io.revmirror.server.lease.ReplyReceiver;
 import io.revmirror.server.scheduler.MirrorLagMonitor;
-import io.revmirror.server.scheduler.Operation;
 import io.revmirror.server.scheduler.OperationScheduler;
 import io.revmirror.server.scheduler.Pacer;
-import io.revmirror.server.scheduler.WriteOperation;
 import io.revmirror.server.session.OutcomeResolver;
 import io.revmirror.server.session.PendingSessions;
 import io.revmirror.server.state.BatchMark;
@@ -31,6 +33,7 @@ import io.revmirror.server.stream.History;
 import io.revmirror.server.validation.CommitException;
 import io.revmirror.server.validation.PendingState;
 import io.revmirror.server.validation.PreparedWrites;
+import io.revmirror.server.validation.ReadValidator;
 import io.revmirror.server.validation.WriteRestriction;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -42,7 +45,7 @@ import org.jspecify.annotations.Nullable;
  * The write path of one leader in one term. Confined to the core loop.
  *
  * <pre>{@code
- * submit -> OperationScheduler -> CommitHandler (validation) -> Batcher -> proposer
+ * submit -> OperationScheduler -> Committer -> Batcher -> proposer
  *                                                     reply <- onApplied <- Raft commit
  * }</pre>
  *
@@ -58,12 +61,10 @@ public final class CommitPipeline {
   private final Environment environment;
   private final PendingState pending;
   private final Batcher batcher;
-  private final EtcdDeletionWindow etcdDeletions;
   private final PendingSessions sessions;
   private final LeaseManager leases;
   private final HotEntries hotEntries;
-  private final RowRenumberer renumberer;
-  private final CommitHandler commitHandler;
+  private final CommitOperation.Context commitContext;
   private final OutcomeResolver resolver;
 
   private final MirrorLagMonitor mirrorLag = new MirrorLagMonitor();
@@ -92,29 +93,31 @@ public final class CommitPipeline {
     pending.setSkippedRanges(state.getSkippedRanges());
     this.batcher =
         new Batcher(state, pending, config.minCheckpointIntervalBytes(), environment, proposer);
-    this.etcdDeletions = new EtcdDeletionWindow(state, pending, batcher);
+    EtcdDeletionWindow etcdDeletions = new EtcdDeletionWindow(state, pending, batcher);
     this.sessions = new PendingSessions(state.copySessions(), pending, batcher, environment);
+    Committer committer =
+        new Committer(pending, sessions, batcher, etcdDeletions, config.maxCommitBytes());
     this.pacer = new Pacer(mirrorLag, environment.nanoTime());
     this.scheduler =
-        new OperationScheduler(batcher, sessions, pending, pacer, environment, coreLoop, worker);
+        new OperationScheduler(committer, batcher, sessions, pending, pacer, environment, coreLoop, worker);
     this.backfill =
         new IndexBackfill(
-            pending, batcher, scheduler, config.maxCommitBytes(), environment::nanoTime);
+            pending, scheduler, config.maxCommitBytes(), environment::nanoTime);
     this.leases =
         new LeaseManager(pending, batcher, environment, coreLoop, scheduler::enqueueWithPriority);
     this.hotEntries = new HotEntries(pending);
-    this.renumberer = new RowRenumberer(pending, batcher, scheduler, config.maxCommitBytes());
-    this.commitHandler =
-        new CommitHandler(
-            state,
+    ReadValidator readValidator = new ReadValidator(state, pending);
+    this.commitContext =
+        new CommitOperation.Context(
             pending,
             sessions,
             batcher,
+            committer,
+            readValidator,
+            new ConflictHandler(pending, readValidator, leases, hotEntries),
             etcdDeletions,
             leases,
-            hotEntries,
-            renumberer,
-            config,
+            config.maxCommitBytes(),
             environment::nanoTime);
     this.resolver = new OutcomeResolver(state, pending, sessions, batcher, history, coreLoop);
   }
@@ -139,7 +142,7 @@ public final class CommitPipeline {
     }
     if (request instanceof CommitRequest commit) {
       WriteOperation operation =
-          commitHandler.createOperation(requester, commit, prepared, receiver);
+          new CommitOperation(commitContext, requester, commit, prepared, receiver);
       // An expensive retry may wait for its turn, so its lease must still be able to expire.
       boolean hasPriority =
           operation.isExpensive()
@@ -178,8 +181,6 @@ public final class CommitPipeline {
             procedure,
             pending,
             batcher,
-            etcdDeletions,
-            renumberer,
             config.maxCommitBytes());
     scheduler.enqueue(clientId, call);
     return call.getFuture();

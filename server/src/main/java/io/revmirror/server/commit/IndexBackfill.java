@@ -3,15 +3,16 @@ package io.revmirror.server.commit;
 import io.revmirror.engine.batch.CommitAuthor;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexUpgrade;
-import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.Failure;
-import io.revmirror.server.batch.Batcher;
+import io.revmirror.server.decision.Decision;
+import io.revmirror.server.decision.WriteOperation;
 import io.revmirror.server.scheduler.OperationScheduler;
-import io.revmirror.server.scheduler.WriteOperation;
 import io.revmirror.server.validation.BackfillStep;
 import io.revmirror.server.validation.ChangeSet;
 import io.revmirror.server.validation.PendingState;
+import io.revmirror.server.validation.ValidationResult;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -23,7 +24,6 @@ final class IndexBackfill implements WriteOperation {
   private static final int MAX_STEP_SCALE = 4;
 
   private final PendingState pending;
-  private final Batcher batcher;
   private final OperationScheduler scheduler;
   private final int maxCommitBytes;
   private final LongSupplier nanoClock;
@@ -33,13 +33,11 @@ final class IndexBackfill implements WriteOperation {
 
   IndexBackfill(
       PendingState pending,
-      Batcher batcher,
       OperationScheduler scheduler,
       int maxCommitBytes,
       LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
     this.pending = pending;
-    this.batcher = batcher;
     this.scheduler = scheduler;
     this.maxCommitBytes = maxCommitBytes;
   }
@@ -66,18 +64,23 @@ final class IndexBackfill implements WriteOperation {
   }
 
   @Override
-  public void prepareEvaluation() {
+  public CommitAuthor getAuthor() {
+    return CommitAuthor.STORE;
+  }
+
+  /** {@link PendingState#findIndexToBackfill} has applied the quotas. */
+  @Override
+  public boolean isLimitedByQuotas() {
+    return false;
+  }
+
+  @Override
+  public Function<PendingState, ChangeSet> beginEvaluation(boolean isOnWorker) {
     stepStartNanos = nanoClock.getAsLong();
+    return this::evaluateStep;
   }
 
-  @Override
-  public void execute() {
-    prepareEvaluation();
-    decide(() -> evaluate(pending));
-  }
-
-  @Override
-  public ChangeSet evaluate(PendingState state) {
+  private ChangeSet evaluateStep(PendingState state) {
     IndexDefinition index = state.findIndexToBackfill();
     return index == null
         ? ChangeSet.EMPTY
@@ -86,12 +89,22 @@ final class IndexBackfill implements WriteOperation {
   }
 
   @Override
-  public void decide(Supplier<ChangeSet> evaluated) {
-    ChangeSet changes = startsUpgrade() ? evaluate(pending) : evaluated.get();
-    pending.requireUnlocked(changes);
-    if (!changes.isEmpty()) {
-      batcher.addCommit(TransactionId.NONE, CommitAuthor.STORE, changes);
+  public ValidationResult validate(Supplier<ValidationResult> evaluation) {
+    return startsUpgrade() ? new ValidationResult.Valid(evaluateStep(pending)) : evaluation.get();
+  }
+
+  @Override
+  public void onDecided(Decision decision) {
+    switch (decision) {
+      case Decision.Accepted _ -> finishStep();
+      case Decision.Postponed _ -> {}
+      case Decision.Rejected(RuntimeException cause) -> throw cause;
+      case Decision.Refused _, Decision.Answered _ ->
+          throw new IllegalStateException("a backfill step cannot end with " + decision);
     }
+  }
+
+  private void finishStep() {
     long stepNanos = nanoClock.getAsLong() - stepStartNanos;
     stepScale = Math.clamp(stepNanos / NANOS_PER_STEP_SCALE, 1, MAX_STEP_SCALE);
     isQueued = false;

@@ -2,23 +2,21 @@ package io.revmirror.server.commit;
 
 import static java.util.Objects.requireNonNull;
 
-import io.revmirror.engine.batch.EtcdDeletion;
+import io.revmirror.engine.batch.CommitAuthor;
 import io.revmirror.engine.model.KeyRange;
-import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.Failure;
 import io.revmirror.server.batch.BatchWaiter;
 import io.revmirror.server.batch.Batcher;
 import io.revmirror.server.batch.DeferredReply;
-import io.revmirror.server.scheduler.WriteOperation;
-import io.revmirror.server.validation.AmbiguousRevisionException;
+import io.revmirror.server.decision.Decision;
+import io.revmirror.server.decision.WriteOperation;
 import io.revmirror.server.validation.ChangeSet;
 import io.revmirror.server.validation.CommitDraft;
 import io.revmirror.server.validation.CommitException;
-import io.revmirror.server.validation.CostLimitException;
 import io.revmirror.server.validation.PendingState;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +27,6 @@ final class ProcedureCall<T> implements WriteOperation, BatchWaiter {
   private final Procedure<T> procedure;
   private final PendingState pending;
   private final Batcher batcher;
-  private final EtcdDeletionWindow etcdDeletions;
-  private final RowRenumberer renumberer;
   private final int maxCommitBytes;
   private final long clientId;
   private final int requestBytes;
@@ -41,9 +37,6 @@ final class ProcedureCall<T> implements WriteOperation, BatchWaiter {
   private Runnable completion = () -> {};
   private boolean hasChanges;
 
-  /** Whether the last evaluation returned a renumbering instead of the procedure's changes. */
-  private boolean isRenumbering;
-
   ProcedureCall(
       long clientId,
       int requestBytes,
@@ -51,8 +44,6 @@ final class ProcedureCall<T> implements WriteOperation, BatchWaiter {
       Procedure<T> procedure,
       PendingState pending,
       Batcher batcher,
-      EtcdDeletionWindow etcdDeletions,
-      RowRenumberer renumberer,
       int maxCommitBytes) {
     this.submitNanos = submitNanos;
     this.clientId = clientId;
@@ -60,8 +51,6 @@ final class ProcedureCall<T> implements WriteOperation, BatchWaiter {
     this.procedure = procedure;
     this.pending = pending;
     this.batcher = batcher;
-    this.etcdDeletions = etcdDeletions;
-    this.renumberer = renumberer;
     this.maxCommitBytes = maxCommitBytes;
   }
 
@@ -85,19 +74,18 @@ final class ProcedureCall<T> implements WriteOperation, BatchWaiter {
   }
 
   @Override
-  public void execute() {
-    decide(() -> evaluate(pending));
+  public CommitAuthor getAuthor() {
+    return procedure.getAuthor();
   }
 
   @Override
-  public ChangeSet evaluate(PendingState state) {
-    isRenumbering = false;
-    try {
-      return state.readState(() -> evaluateProcedure(state));
-    } catch (AmbiguousRevisionException e) {
-      isRenumbering = true;
-      return renumberer.buildChangeSet(state, e.getRows());
-    }
+  public List<KeyRange> getEtcdDeletedRanges() {
+    return deletedRanges;
+  }
+
+  @Override
+  public Function<PendingState, ChangeSet> beginEvaluation(boolean isOnWorker) {
+    return state -> state.readState(() -> evaluateProcedure(state));
   }
 
   @Override
@@ -107,39 +95,24 @@ final class ProcedureCall<T> implements WriteOperation, BatchWaiter {
   }
 
   @Override
-  public void decide(Supplier<ChangeSet> evaluated) {
-    ChangeSet changes;
+  public @Nullable RuntimeException checkAdmission() {
     try {
-      changes = evaluated.get();
-      if (!isRenumbering) {
-        pending.checkQuotas(changes);
-      }
       procedure.checkAdmission();
-    } catch (CostLimitException e) {
-      throw e;
+      return null;
     } catch (RuntimeException e) {
-      completion = () -> future.completeExceptionally(e);
-      batcher.awaitOpenBatch(this);
-      return;
+      return e;
     }
-    if (isRenumbering) {
-      renumberer.commitAndRequeue(changes, this);
-      return;
+  }
+
+  @Override
+  public void onDecided(Decision decision) {
+    switch (decision) {
+      case Decision.Accepted(ChangeSet changes) -> completeAfterCommit(changes);
+      case Decision.Rejected(RuntimeException cause) -> failAfterCommit(cause);
+      case Decision.Refused(RuntimeException cause) -> failAfterCommit(cause);
+      case Decision.Postponed _ -> {}
+      case Decision.Answered _ -> throw new IllegalStateException("a procedure has no own reply");
     }
-    pending.requireUnlocked(changes);
-    long revisionShift = pending.getRevision() - evaluatedRevision;
-    for (KeyRange range : deletedRanges) {
-      etcdDeletions.recordDeletion(new EtcdDeletion(range, procedure.getAuthor()));
-    }
-    hasChanges = !changes.isEmpty();
-    if (hasChanges) {
-      batcher.addCommit(TransactionId.NONE, procedure.getAuthor(), changes);
-    }
-    ProcedureResult<T> result =
-        new ProcedureResult<>(
-            requireNonNull(value), pending.getRevision(), evaluatedRevision, revisionShift);
-    completion = () -> future.complete(result);
-    batcher.awaitOpenBatch(this);
   }
 
   @Override
@@ -155,7 +128,23 @@ final class ProcedureCall<T> implements WriteOperation, BatchWaiter {
   @Override
   public void onAbandoned(boolean wasProposed, Failure refusal) {
     Failure failure = wasProposed && hasChanges ? DeferredReply.OUTCOME_UNKNOWN : refusal;
-    future.completeExceptionally(new CommitException(failure.code(), failure.message()));
+    future.completeExceptionally(new CommitException(failure));
+  }
+
+  private void completeAfterCommit(ChangeSet changes) {
+    hasChanges = !changes.isEmpty();
+    long revision = pending.getRevision();
+    long baseRevision = hasChanges ? revision - 1 : revision;
+    ProcedureResult<T> result =
+        new ProcedureResult<>(
+            requireNonNull(value), revision, evaluatedRevision, baseRevision - evaluatedRevision);
+    completion = () -> future.complete(result);
+    batcher.awaitOpenBatch(this);
+  }
+
+  private void failAfterCommit(RuntimeException cause) {
+    completion = () -> future.completeExceptionally(cause);
+    batcher.awaitOpenBatch(this);
   }
 
   private ChangeSet evaluateProcedure(PendingState state) {

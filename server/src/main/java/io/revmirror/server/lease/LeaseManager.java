@@ -12,7 +12,7 @@ import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.server.batch.BatchWaiter;
 import io.revmirror.server.batch.Batcher;
 import io.revmirror.server.batch.DeferredReply;
-import io.revmirror.server.scheduler.Operation;
+import io.revmirror.server.decision.Operation;
 import io.revmirror.server.state.RecentChange;
 import io.revmirror.server.validation.ChangeSet;
 import io.revmirror.server.validation.PendingState;
@@ -142,44 +142,38 @@ public final class LeaseManager {
     return request.grantToken() != Conflict.NO_GRANT && leases.cancelExpiry(request.grantToken());
   }
 
-  /**
-   * Ends the lease that {@code request} is the retry of. Returns false if it has no current lease.
-   */
-  public boolean redeemLease(CommitRequest request) {
-    return request.grantToken() != Conflict.NO_GRANT && endLease(request.grantToken());
+  /** Ends the lease that {@code request} is the retry of, if it has a current one. */
+  public LockHistory redeemLease(CommitRequest request) {
+    return new LockHistory(
+        request.grantToken() != Conflict.NO_GRANT && endLease(request.grantToken()));
   }
 
-  /**
-   * Returns true if {@code changes} would waste a lease. {@code write} then runs when that ends.
-   *
-   * @param deferralCount how often the commit has been deferred, plus one if it has held a lease
-   * @param waitedNanos the time since it was first deferred, or 0
-   */
+  /** Returns true if {@code changes} would waste a lease. {@code write} then runs when that ends. */
   public boolean tryDeferWrite(
-      CommitRequest request,
-      ChangeSet changes,
-      Operation write,
-      int deferralCount,
-      long waitedNanos) {
-    RetryEstimate estimate = RetryEstimate.fromRequest(request, getElapsedNanos());
-    if (deferralCount == 0) {
+      CommitRequest request, ChangeSet changes, Operation write, LockHistory history) {
+    long nowNanos = getElapsedNanos();
+    long waitedNanos = history.getWaitedNanos(nowNanos);
+    int checkCount = history.recordCheck();
+    RetryEstimate estimate = RetryEstimate.fromRequest(request, nowNanos);
+    if (checkCount == 0) {
       policy.recordCommit(estimate);
     }
     LockRequest holder = endedHolders.get(request.grantToken());
-    boolean yieldsToAnyAge = deferralCount == 1 && (holder == null || !holder.waiter().isEscalated);
+    boolean yieldsToAnyAge = checkCount == 1 && (holder == null || !holder.waiter().isEscalated);
     long deadlineNanos = estimate.deadlineNanos() - waitedNanos;
     long maxWaitNanos = getMaxWaitNanos(estimate) - waitedNanos;
     return locks.tryDeferWrite(
         changes,
         queue -> {
           boolean hasPriority =
-              deferralCount == 0
+              checkCount == 0
                   || (queue.hasEscalatedHolder()
                       && (yieldsToAnyAge || queue.getHolderDeadlineNanos() < deadlineNanos));
           if (!hasPriority || !queue.canDeferWrite(maxWaitNanos)) {
             return false;
           }
           queue.deferWrite(write, estimate);
+          history.recordDeferral(nowNanos);
           if (holder != null) {
             endedHolders.remove(request.grantToken());
             queue.deferWrite(Operation.of(() -> releaseLocks(holder), _ -> {}), estimate);

@@ -2,7 +2,7 @@ package io.revmirror.server.lease;
 
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
-import io.revmirror.server.scheduler.Operation;
+import io.revmirror.server.decision.Operation;
 import io.revmirror.server.state.RangeSet;
 import io.revmirror.server.validation.SortedReads;
 import java.util.ArrayDeque;

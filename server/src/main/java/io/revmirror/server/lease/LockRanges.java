@@ -5,7 +5,6 @@ import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.Conflict;
 import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.server.validation.ChangeSet;
-import io.revmirror.server.validation.CommitException;
 import io.revmirror.server.validation.ReadValidator;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -59,11 +58,7 @@ public final class LockRanges {
     addKeys(request, validator, heldLease, ranges);
     int readCount = request.readKeys().size() + request.readRanges().size();
     if (readCount > 1 && readCount + request.writes().size() <= MAX_OPERATION_COUNT) {
-      try {
-        addChangedReads(request, changes.get(), ranges);
-      } catch (CommitException _) {
-        // The writes came from stale reads. If the retry's are invalid too, it is rejected then.
-      }
+      addChangedReads(request, changes.get(), ranges);
     }
     return ranges;
   }

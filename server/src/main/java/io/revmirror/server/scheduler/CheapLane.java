@@ -3,9 +3,11 @@ package io.revmirror.server.scheduler;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.revmirror.protocol.runtime.EventLoop;
-import io.revmirror.server.validation.CostLimitException;
+import io.revmirror.server.decision.Committer;
+import io.revmirror.server.decision.Decision;
+import io.revmirror.server.decision.Operation;
+import io.revmirror.server.decision.WriteOperation;
 import io.revmirror.server.validation.CostMeter;
-import io.revmirror.server.validation.WriteLockedException;
 
 /** Runs operations on the core loop, and passes on those that prove expensive or locked. */
 final class CheapLane extends Lane<Operation> {
@@ -16,24 +18,24 @@ final class CheapLane extends Lane<Operation> {
 
   private static final int MIN_CLIENT_COUNT = 10;
 
-  private final ExpensiveLane expensiveLane;
+  private final OperationScheduler scheduler;
+  private final Committer committer;
   private final CostMeter meter;
   private final Pacer pacer;
   private final EventLoop coreLoop;
-  private final Runnable onResumed;
 
   CheapLane(
-      ExpensiveLane expensiveLane,
+      OperationScheduler scheduler,
+      Committer committer,
       CostMeter meter,
       Pacer pacer,
-      EventLoop coreLoop,
-      Runnable onResumed) {
+      EventLoop coreLoop) {
     super(QUANTUM_NANOS);
-    this.expensiveLane = expensiveLane;
+    this.scheduler = scheduler;
+    this.committer = committer;
     this.meter = meter;
     this.pacer = pacer;
     this.coreLoop = coreLoop;
-    this.onResumed = onResumed;
   }
 
   /** Executes the next operation, and returns false if none can run. */
@@ -58,27 +60,31 @@ final class CheapLane extends Lane<Operation> {
 
   /** Returns the cost that {@code operation} had on the core loop. */
   long executeOperation(Operation operation, boolean hasPriority, long nowNanos) {
-    if (!(operation instanceof WriteOperation write)) {
-      meter.restart(Long.MAX_VALUE);
-      operation.execute();
-      return CostMeter.OPERATION_NANOS;
-    }
+    return switch (operation) {
+      case WriteOperation write -> executeWrite(write, hasPriority, nowNanos);
+      case Operation.Task task -> {
+        meter.restart(Long.MAX_VALUE);
+        task.action().run();
+        yield CostMeter.OPERATION_NANOS;
+      }
+    };
+  }
+
+  private long executeWrite(WriteOperation write, boolean hasPriority, long nowNanos) {
     if (write.isExpired(nowNanos)) {
       write.refuse(OVERLOADED);
       return CostMeter.OPERATION_NANOS;
     }
+    if (write.isExpensive()) {
+      scheduler.requeueOperation(write, Decision.Postponed.TOO_EXPENSIVE, hasPriority);
+      return CostMeter.OPERATION_NANOS;
+    }
     meter.restart(CostMeter.MAX_INLINE_NANOS);
-    try {
-      if (write.isExpensive()) {
-        expensiveLane.addOperation(write, hasPriority, nowNanos);
-        return CostMeter.OPERATION_NANOS;
+    if (committer.decideInline(write) instanceof Decision.Postponed reason) {
+      scheduler.requeueOperation(write, reason, hasPriority);
+      if (reason == Decision.Postponed.TOO_EXPENSIVE) {
+        return CostMeter.MAX_INLINE_NANOS;
       }
-      write.execute();
-    } catch (CostLimitException _) {
-      expensiveLane.addOperation(write, hasPriority, nowNanos);
-      return CostMeter.MAX_INLINE_NANOS;
-    } catch (WriteLockedException _) {
-      expensiveLane.addBlockedOperation(write);
     }
     return CostMeter.OPERATION_NANOS + Math.max(write.getEstimatedNanos(), meter.getCostNanos());
   }
@@ -94,7 +100,7 @@ final class CheapLane extends Lane<Operation> {
           delayNanos,
           () -> {
             queue.resumeFlow(flow);
-            onResumed.run();
+            scheduler.scheduleTask();
           });
     }
   }

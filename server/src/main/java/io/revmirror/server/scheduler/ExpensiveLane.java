@@ -7,14 +7,20 @@ import io.revmirror.engine.disk.DiskTasks;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.server.decision.Committer;
+import io.revmirror.server.decision.Decision;
+import io.revmirror.server.decision.Operation;
+import io.revmirror.server.decision.WriteOperation;
 import io.revmirror.server.validation.CostMeter;
 import io.revmirror.server.validation.Evaluation;
 import io.revmirror.server.validation.PendingState;
+import io.revmirror.server.validation.ValidationResult;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +65,7 @@ final class ExpensiveLane extends Lane<WriteOperation> {
   private final Queue<WriteOperation> retries = new ArrayDeque<>();
 
   private final OperationScheduler scheduler;
+  private final Committer committer;
   private final PendingState pending;
   private final Pacer pacer;
   private final Environment environment;
@@ -68,6 +75,7 @@ final class ExpensiveLane extends Lane<WriteOperation> {
 
   ExpensiveLane(
       OperationScheduler scheduler,
+      Committer committer,
       PendingState pending,
       Pacer pacer,
       Environment environment,
@@ -75,6 +83,7 @@ final class ExpensiveLane extends Lane<WriteOperation> {
       Executor worker) {
     super(QUANTUM_NANOS);
     this.scheduler = scheduler;
+    this.committer = committer;
     this.pending = pending;
     this.pacer = pacer;
     this.environment = environment;
@@ -143,10 +152,11 @@ final class ExpensiveLane extends Lane<WriteOperation> {
     run.evaluationCount++;
     run.finishedEvaluation = null;
     long startNanos = environment.nanoTime();
-    run.operation.prepareEvaluation();
+    Function<PendingState, ValidationResult> evaluator =
+        committer.beginWorkerEvaluation(run.operation);
     Evaluation evaluation = new Evaluation(pending);
     DiskTasks.handleResult(
-        DiskTasks.submitTask(worker, () -> evaluation.run(run.operation::evaluate)),
+        DiskTasks.submitTask(worker, () -> evaluation.run(evaluator)),
         coreLoop,
         finished -> {
           run.finishedEvaluation = finished;
@@ -175,7 +185,10 @@ final class ExpensiveLane extends Lane<WriteOperation> {
     pending.endEvaluation();
     if (isCurrent && !run.operation.isExpired(environment.nanoTime())) {
       pending.getMeter().restart(Long.MAX_VALUE);
-      run.operation.decide(evaluation::getChanges);
+      if (committer.decideEvaluated(run.operation, evaluation)
+          instanceof Decision.Postponed reason) {
+        scheduler.requeueOperation(run.operation, reason, run.isRetry);
+      }
     } else {
       run.operation.refuse(OVERLOADED);
     }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
+import io.revmirror.server.decision.Operation;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -5,6 +5,10 @@ import io.revmirror.protocol.runtime.Cancellable;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.server.batch.Batcher;
+import io.revmirror.server.decision.Committer;
+import io.revmirror.server.decision.Decision;
+import io.revmirror.server.decision.Operation;
+import io.revmirror.server.decision.WriteOperation;
 import io.revmirror.server.session.PendingSessions;
 import io.revmirror.server.validation.PendingState;
 import java.util.ArrayDeque;
@@ -44,6 +48,7 @@ public final class OperationScheduler {
   private @Nullable Failure closeRefusal;
 
   public OperationScheduler(
+      Committer committer,
       Batcher batcher,
       PendingSessions sessions,
       PendingState pending,
@@ -55,9 +60,9 @@ public final class OperationScheduler {
     this.sessions = sessions;
     this.environment = environment;
     this.coreLoop = coreLoop;
-    expensiveLane = new ExpensiveLane(this, pending, pacer, environment, coreLoop, worker);
+    expensiveLane = new ExpensiveLane(this, committer, pending, pacer, environment, coreLoop, worker);
     cheapLane =
-        new CheapLane(expensiveLane, pending.getMeter(), pacer, coreLoop, this::scheduleTask);
+        new CheapLane(this, committer, pending.getMeter(), pacer, coreLoop);
   }
 
   public void enqueue(long clientId, Operation operation) {
@@ -113,6 +118,17 @@ public final class OperationScheduler {
       coreLoop.execute(this::runTask);
     } else if (delayNanos != Long.MAX_VALUE) {
       scheduleTimer(delayNanos);
+    }
+  }
+
+  /** Puts a postponed {@code operation} where it waits for its next evaluation. */
+  void requeueOperation(WriteOperation operation, Decision.Postponed reason, boolean hasPriority) {
+    switch (reason) {
+      case TOO_EXPENSIVE ->
+          expensiveLane.addOperation(operation, hasPriority, environment.nanoTime());
+      case EVALUATION_LOCK -> expensiveLane.addBlockedOperation(operation);
+      case RENUMBERED -> enqueue(operation.getClientId(), operation);
+      case RETRY_LOCK -> {} // It returns through enqueueWithPriority.
     }
   }
 

@@ -2,7 +2,6 @@ package io.revmirror.server.session;
 
 import static java.util.Objects.requireNonNull;
 
-import io.revmirror.engine.batch.CommitAuthor;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
@@ -136,12 +135,11 @@ public final class PendingSessions {
     return session;
   }
 
-  /** Adds the commit to the open batch and records its outcome. */
-  public void commit(TransactionId id, CommitAuthor author, ChangeSet changes) {
+  /** Records the outcome of an accepted commit, which is in the open batch unless it is empty. */
+  public void recordCommit(TransactionId id, ChangeSet changes) {
     if (changes.isEmpty()) {
       recordChange(SessionChange.Type.COMMIT_NO_OP, id);
     } else {
-      batcher.addCommit(id, author, changes);
       table.recordCommit(id, changes.revision());
     }
   }

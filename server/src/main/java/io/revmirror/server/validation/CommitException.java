@@ -15,6 +15,10 @@ public final class CommitException extends RuntimeException {
     this.code = code;
   }
 
+  public CommitException(Failure failure) {
+    this(failure.code(), failure.message());
+  }
+
   CommitException(InvalidValueException cause) {
     super(cause.getMessage(), cause, false, false);
     this.code = ErrorCode.INVALID_VALUE;

@@ -1,6 +1,9 @@
 package io.revmirror.server.validation;
 
-/** Abandons an operation that has exceeded its {@link CostMeter}. It runs again on a worker. */
+/**
+ * Unwinds a computation that has exceeded its {@link CostMeter}, from within any scan or parser.
+ * Whoever started the computation catches it, and returns a result that asks for a worker.
+ */
 public final class CostLimitException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 

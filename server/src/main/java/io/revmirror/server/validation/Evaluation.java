@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Computes the changes of an expensive operation on a worker, against a snapshot of the pending
  * state, while the core loop goes on accepting cheap commits. One evaluation exists at a time.
  *
- * <p>Safety: the result, or the exception, is a function of the recorded {@link Dependencies}. If
+ * <p>Safety: the result is a function of the recorded {@link Dependencies}. If
  * no commit since the snapshot has changed them, evaluating it at the head of the log would give
  * the same result but for its revision.
  */
@@ -36,8 +36,7 @@ public final class Evaluation {
   private final Queue<ChangeSet> laterCommits = new ArrayDeque<>();
 
   // Written by the worker, and read after it has handed the evaluation back.
-  private @Nullable ChangeSet changes;
-  private @Nullable RuntimeException failure;
+  private @Nullable ValidationResult result;
   private long applyNanos;
 
   /** Takes the snapshot, on the core loop. */
@@ -48,30 +47,34 @@ public final class Evaluation {
   }
 
   /** Runs {@code evaluator}, on any thread, and releases the snapshot. */
-  public Evaluation run(Function<PendingState, ChangeSet> evaluator) {
+  public Evaluation run(Function<PendingState, ValidationResult> evaluator) {
     try (EngineView _ = snapshot.getView()) {
       unpublishedCommits.forEach(snapshot.getChanges()::addCommit);
-      ChangeSet result = evaluator.apply(snapshot);
-      ChangeLayer layer = new ChangeLayer(result, snapshot.getChanges().getRows());
-      applyNanos = CostMeter.computeApplyNanos(result);
-      changes =
-          new ChangeSet(
-              result.revision(),
-              result.rowChanges(),
-              result.memberChanges(),
-              result.catalogChange(),
-              result.memberUpdates(),
-              layer);
+      result = evaluator.apply(snapshot);
+      if (result instanceof ValidationResult.Valid valid) {
+        applyNanos = CostMeter.computeApplyNanos(valid.changes());
+        result = valid.withChanges(addLayer(valid.changes()));
+      }
     } catch (RuntimeException e) {
-      failure = e;
+      result = new ValidationResult.Invalid(e);
     }
     dependencies.sortRanges();
     return this;
   }
 
+  private ChangeSet addLayer(ChangeSet changes) {
+    return new ChangeSet(
+        changes.revision(),
+        changes.rowChanges(),
+        changes.memberChanges(),
+        changes.catalogChange(),
+        changes.memberUpdates(),
+        new ChangeLayer(changes, snapshot.getChanges().getRows()));
+  }
+
   /** Checks a bounded part of the commits since the snapshot. */
   public Validity checkValidity() {
-    if (failure instanceof ViewExpiredException) {
+    if (result instanceof ValidationResult.Invalid(ViewExpiredException _)) {
       return Validity.OUTDATED;
     }
     int checkedCount = 0;
@@ -90,12 +93,11 @@ public final class Evaluation {
     pending.addLock(dependencies);
   }
 
-  /** Returns the result at the next revision, or throws what the evaluator threw. */
-  public ChangeSet getChanges() {
-    if (failure != null) {
-      throw failure;
-    }
-    return requireNonNull(changes).withRevision(pending.getRevision() + 1);
+  /** Returns the result, with its changes at the next revision. */
+  public ValidationResult getResult() {
+    return result instanceof ValidationResult.Valid valid
+        ? valid.withChanges(valid.changes().withRevision(pending.getRevision() + 1))
+        : requireNonNull(result);
   }
 
   /** Returns what the changes cost each node and mirror. */

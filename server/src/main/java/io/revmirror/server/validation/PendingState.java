@@ -135,9 +135,9 @@ public final class PendingState {
     }
   }
 
-  /** Throws a {@link CommitException} if the quotas refuse {@code commit}. */
-  public void checkQuotas(ChangeSet commit) {
-    writeRestriction.checkCommit(commit, headroomUsage);
+  /** Returns the error if the quotas refuse {@code commit}, and otherwise null. */
+  public @Nullable CommitException checkQuotas(ChangeSet commit) {
+    return writeRestriction.checkCommit(commit, headroomUsage);
   }
 
   public IndexCatalog getCatalog() {
@@ -224,13 +224,14 @@ public final class PendingState {
     new IndexCounts(this, commit.memberChanges()).checkUniqueIndexes();
   }
 
-  /** Throws a {@link WriteLockedException} if {@code commit} must wait for an evaluation. */
-  public void requireUnlocked(ChangeSet commit) {
+  /** Returns whether {@code commit} would outdate a repeated {@link Evaluation}. */
+  public boolean isLocked(ChangeSet commit) {
     for (Dependencies locked : locks) {
       if (locked.isChangedBy(commit)) {
-        throw new WriteLockedException();
+        return true;
       }
     }
+    return false;
   }
 
   /** Releases the locks of all evaluations, and stops passing commits to the last one. */

@@ -77,29 +77,30 @@ public record WriteRestriction(
     return freeDiskBytes != Long.MAX_VALUE;
   }
 
-  /** Throws a {@link CommitException} if {@code commit} is refused. */
-  void checkCommit(ChangeSet commit, HeadroomUsage usage) {
+  /** Returns the error if {@code commit} is refused, and otherwise null. */
+  @Nullable CommitException checkCommit(ChangeSet commit, HeadroomUsage usage) {
     if (cause.isEmpty()) {
-      return;
+      return null;
     }
     if (commit.rowChanges().isEmpty()) {
       if (!allowsGrowth() && commit.catalogChange().stored() != null) {
-        throw new CommitException(ErrorCode.QUOTA_EXCEEDED, cause);
+        return new CommitException(ErrorCode.QUOTA_EXCEEDED, cause);
       }
-      return;
+      return null;
     }
     Growth growth = measureGrowth(commit);
     if (!isAllowed(commit, growth, usage)) {
       if (!tryUseReserve(commit, growth, usage)) {
-        throw new CommitException(ErrorCode.QUOTA_EXCEEDED, cause);
+        return new CommitException(ErrorCode.QUOTA_EXCEEDED, cause);
       }
     } else if ((isCheckpointOverdue || !tryUseFreeSpace(commit, usage))
         && !usage.tryAddLogBytes(commit.rowChanges().getFirst().key(), estimateLogBytes(commit))
         && !tryUseReserve(commit, growth, usage)) {
-      throw new CommitException(
+      return new CommitException(
           ErrorCode.OVERLOADED,
           "the log exceeds the disk quota until a checkpoint is written; retry after a delay");
     }
+    return null;
   }
 
   private boolean isAllowed(ChangeSet commit, Growth growth, HeadroomUsage usage) {

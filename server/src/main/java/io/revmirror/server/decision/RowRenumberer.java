@@ -1,4 +1,4 @@
-package io.revmirror.server.commit;
+package io.revmirror.server.decision;
 
 import static java.util.Objects.requireNonNull;
 
@@ -6,15 +6,14 @@ import io.revmirror.engine.batch.CommitAuthor;
 import io.revmirror.engine.model.CommitOrigin;
 import io.revmirror.engine.model.Limits;
 import io.revmirror.engine.model.StoredRow;
-import io.revmirror.engine.model.TransactionId;
-import io.revmirror.server.batch.Batcher;
-import io.revmirror.server.scheduler.OperationScheduler;
-import io.revmirror.server.scheduler.WriteOperation;
+import io.revmirror.server.validation.AmbiguousRevisionException;
 import io.revmirror.server.validation.AmbiguousRevisionException.AmbiguousRow;
 import io.revmirror.server.validation.ChangeSet;
 import io.revmirror.server.validation.CommitDraft;
 import io.revmirror.server.validation.PendingState;
+import io.revmirror.server.validation.ValidationResult;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * Puts the own values of rows whose revision a vouch has left ambiguous. Only a new revision
@@ -23,24 +22,27 @@ import java.util.List;
  * <p>Quotas do not apply, because no row grows and a guarded delete must work at a quota.
  */
 final class RowRenumberer {
-  private static final CommitAuthor AUTHOR =
+  static final CommitAuthor AUTHOR =
       CommitAuthor.STORE.withReason(CommitOrigin.RENUMBERING_REASON);
 
-  private final PendingState pending;
-  private final Batcher batcher;
-  private final OperationScheduler scheduler;
   private final int maxCommitBytes;
 
-  RowRenumberer(
-      PendingState pending, Batcher batcher, OperationScheduler scheduler, int maxCommitBytes) {
-    this.pending = pending;
-    this.batcher = batcher;
-    this.scheduler = scheduler;
+  RowRenumberer(int maxCommitBytes) {
     this.maxCommitBytes = maxCommitBytes;
   }
 
+  /** Returns the changes of {@code evaluator}, or the renumbering that must precede them. */
+  ValidationResult evaluateOrRenumber(
+      Function<PendingState, ChangeSet> evaluator, PendingState state) {
+    try {
+      return new ValidationResult.Valid(evaluator.apply(state));
+    } catch (AmbiguousRevisionException e) {
+      return new ValidationResult.Valid(buildChangeSet(state, e.getRows()), true);
+    }
+  }
+
   /** Returns a commit for as many of {@code rows} as fit, at least one. Runs on any thread. */
-  ChangeSet buildChangeSet(PendingState state, List<AmbiguousRow> rows) {
+  private ChangeSet buildChangeSet(PendingState state, List<AmbiguousRow> rows) {
     return state.readState(
         () -> {
           // A row may have been written under a higher maxCommitBytes.
@@ -50,13 +52,6 @@ final class RowRenumberer {
           state.checkUniqueIndexes(changes);
           return changes;
         });
-  }
-
-  /** Commits {@code changes}, and queues {@code operation} for another evaluation. */
-  void commitAndRequeue(ChangeSet changes, WriteOperation operation) {
-    pending.requireUnlocked(changes);
-    batcher.addCommit(TransactionId.NONE, AUTHOR, changes);
-    scheduler.enqueue(operation.getClientId(), operation);
   }
 
   private void putRows(CommitDraft draft, List<AmbiguousRow> rows) {

@@ -1,28 +1,25 @@
-package io.revmirror.server.scheduler;
+package io.revmirror.server.decision;
 
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
 import java.util.function.Consumer;
 
 /** A unit of work that waits in the scheduler. It is either executed or refused. */
-public interface Operation {
-  void execute();
+public sealed interface Operation permits Operation.Task, WriteOperation {
 
   /** Reports that the operation had no effect and never will. */
   void refuse(Failure refusal);
 
   /** Returns an operation that runs {@code action}, or passes its refusal to {@code receiver}. */
   static Operation of(Runnable action, Consumer<Message> receiver) {
-    return new Operation() {
-      @Override
-      public void execute() {
-        action.run();
-      }
+    return new Task(action, receiver);
+  }
 
-      @Override
-      public void refuse(Failure refusal) {
-        receiver.accept(refusal);
-      }
-    };
+  /** An operation that commits no changes, and so needs no decision. */
+  record Task(Runnable action, Consumer<Message> receiver) implements Operation {
+    @Override
+    public void refuse(Failure refusal) {
+      receiver.accept(refusal);
+    }
   }
 }

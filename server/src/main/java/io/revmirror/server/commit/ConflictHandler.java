@@ -1,0 +1,90 @@
+package io.revmirror.server.commit;
+
+import io.revmirror.engine.model.Keys;
+import io.revmirror.protocol.commit.CommitRequest;
+import io.revmirror.protocol.commit.ReadRange;
+import io.revmirror.server.lease.HotEntries;
+import io.revmirror.server.lease.LeaseManager;
+import io.revmirror.server.lease.LockRanges;
+import io.revmirror.server.lease.ReplyReceiver;
+import io.revmirror.server.state.RecentChange;
+import io.revmirror.server.validation.ChangeSet;
+import io.revmirror.server.validation.CommitException;
+import io.revmirror.server.validation.CostMeter;
+import io.revmirror.server.validation.PendingState;
+import io.revmirror.server.validation.ReadScan;
+import io.revmirror.server.validation.ReadValidator;
+import io.revmirror.server.validation.SortedReads;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Validates the reads of commit requests, and arranges the retry of each that conflicts. */
+final class ConflictHandler {
+  private final PendingState pending;
+  private final ReadValidator readValidator;
+  private final LeaseManager leases;
+  private final HotEntries hotEntries;
+
+  ConflictHandler(
+      PendingState pending,
+      ReadValidator readValidator,
+      LeaseManager leases,
+      HotEntries hotEntries) {
+    this.pending = pending;
+    this.readValidator = readValidator;
+    this.leases = leases;
+    this.hotEntries = hotEntries;
+  }
+
+  /**
+   * Returns true if {@code request} conflicts. {@code receiver} then gets the reply.
+   *
+   * @param scan the scan that a worker made for {@code request}, if any
+   * @param expectedChanges supplies what the retry is likely to change
+   * @throws CommitException if the reads cannot be validated
+   */
+  boolean handleConflict(
+      CommitRequest request,
+      @Nullable ReadScan scan,
+      boolean heldLease,
+      Supplier<ChangeSet> expectedChanges,
+      ReplyReceiver receiver) {
+    // The lease has ended, so its holder must not move to a worker. Its reads are recent.
+    CostMeter searchMeter = heldLease ? new CostMeter(Long.MAX_VALUE) : pending.getMeter();
+    RecentChange change = readValidator.findConflict(request, scan, searchMeter);
+    if (change == null) {
+      return false;
+    }
+    ReadRange read = findChangedRead(request, change);
+    if (read != null) {
+      hotEntries.recordConflict(change);
+      leases.scheduleRetry(
+          request,
+          LockRanges.selectRanges(request, read, expectedChanges, readValidator, heldLease),
+          LockRanges.needsAllReads(request) ? getSortedReads(request, scan) : null,
+          change,
+          heldLease,
+          receiver);
+    } else {
+      leases.replyWithoutLease(change, receiver);
+    }
+    return true;
+  }
+
+  /** Without a scan there are few enough reads to sort them on the core loop. */
+  private static SortedReads getSortedReads(CommitRequest request, @Nullable ReadScan scan) {
+    return scan != null
+        ? scan.getReads()
+        : SortedReads.of(request.readRanges(), request.readKeys());
+  }
+
+  /** Returns the range or key that {@code change} falls in, or null if an index was dropped. */
+  private static @Nullable ReadRange findChangedRead(CommitRequest request, RecentChange change) {
+    for (ReadRange read : request.readRanges()) {
+      if (read.space() == change.space() && read.range().contains(change.position())) {
+        return read;
+      }
+    }
+    return change.space() == Keys.ROW_SPACE ? ReadRange.ofKey(change.position()) : null;
+  }
+}

@@ -1,0 +1,27 @@
+package io.revmirror.server.validation;
+
+/** What an operation would do to the pending state, before quotas, locks and admission. */
+public sealed interface ValidationResult {
+  ValidationResult ANSWERED = new Answered();
+
+  /**
+   * The operation is valid, and {@code changes} are its effect at the next revision.
+   *
+   * @param isRenumbering whether they instead renumber rows, which must precede its evaluation
+   */
+  record Valid(ChangeSet changes, boolean isRenumbering) implements ValidationResult {
+    public Valid(ChangeSet changes) {
+      this(changes, false);
+    }
+
+    Valid withChanges(ChangeSet newChanges) {
+      return new Valid(newChanges, isRenumbering);
+    }
+  }
+
+  /** A guard, a limit or an index forbids the operation, or its procedure has thrown. */
+  record Invalid(RuntimeException cause) implements ValidationResult {}
+
+  /** The operation has arranged its own reply, as for a duplicate request or a conflict. */
+  record Answered() implements ValidationResult {}
+}
