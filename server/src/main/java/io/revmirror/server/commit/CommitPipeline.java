@@ -99,10 +99,10 @@ public final class CommitPipeline {
         new Committer(pending, sessions, batcher, etcdDeletions, config.maxCommitBytes());
     this.pacer = new Pacer(mirrorLag, environment.nanoTime());
     this.scheduler =
-        new OperationScheduler(committer, batcher, sessions, pending, pacer, environment, coreLoop, worker);
+        new OperationScheduler(
+            committer, batcher, sessions, pending, pacer, environment, coreLoop, worker);
     this.backfill =
-        new IndexBackfill(
-            pending, scheduler, config.maxCommitBytes(), environment::nanoTime);
+        new IndexBackfill(pending, scheduler, config.maxCommitBytes(), environment::nanoTime);
     this.leases =
         new LeaseManager(pending, batcher, environment, coreLoop, scheduler::enqueueWithPriority);
     this.hotEntries = new HotEntries(pending);

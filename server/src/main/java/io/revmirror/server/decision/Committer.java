@@ -97,7 +97,8 @@ public final class Committer {
   private Decision commitChanges(WriteOperation operation, ValidationResult.Valid valid) {
     ChangeSet changes = valid.changes();
     if (!valid.isRenumbering()) {
-      CommitException violation = operation.isLimitedByQuotas() ? pending.checkQuotas(changes) : null;
+      CommitException violation =
+          operation.isLimitedByQuotas() ? pending.checkQuotas(changes) : null;
       if (violation != null) {
         return new Decision.Rejected(violation);
       }

@@ -22,8 +22,7 @@ import java.util.function.Function;
  * <p>Quotas do not apply, because no row grows and a guarded delete must work at a quota.
  */
 final class RowRenumberer {
-  static final CommitAuthor AUTHOR =
-      CommitAuthor.STORE.withReason(CommitOrigin.RENUMBERING_REASON);
+  static final CommitAuthor AUTHOR = CommitAuthor.STORE.withReason(CommitOrigin.RENUMBERING_REASON);
 
   private final int maxCommitBytes;
 

@@ -148,7 +148,9 @@ public final class LeaseManager {
         request.grantToken() != Conflict.NO_GRANT && endLease(request.grantToken()));
   }
 
-  /** Returns true if {@code changes} would waste a lease. {@code write} then runs when that ends. */
+  /**
+   * Returns true if {@code changes} would waste a lease. {@code write} then runs when that ends.
+   */
   public boolean tryDeferWrite(
       CommitRequest request, ChangeSet changes, Operation write, LockHistory history) {
     long nowNanos = getElapsedNanos();

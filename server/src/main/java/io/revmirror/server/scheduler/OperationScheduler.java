@@ -60,9 +60,9 @@ public final class OperationScheduler {
     this.sessions = sessions;
     this.environment = environment;
     this.coreLoop = coreLoop;
-    expensiveLane = new ExpensiveLane(this, committer, pending, pacer, environment, coreLoop, worker);
-    cheapLane =
-        new CheapLane(this, committer, pending.getMeter(), pacer, coreLoop);
+    expensiveLane =
+        new ExpensiveLane(this, committer, pending, pacer, environment, coreLoop, worker);
+    cheapLane = new CheapLane(this, committer, pending.getMeter(), pacer, coreLoop);
   }
 
   public void enqueue(long clientId, Operation operation) {

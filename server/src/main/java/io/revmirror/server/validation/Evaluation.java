@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
  * Computes the changes of an expensive operation on a worker, against a snapshot of the pending
  * state, while the core loop goes on accepting cheap commits. One evaluation exists at a time.
  *
- * <p>Safety: the result is a function of the recorded {@link Dependencies}. If
- * no commit since the snapshot has changed them, evaluating it at the head of the log would give
- * the same result but for its revision.
+ * <p>Safety: the result is a function of the recorded {@link Dependencies}. If no commit since the
+ * snapshot has changed them, evaluating it at the head of the log would give the same result but
+ * for its revision.
  */
 public final class Evaluation {
   private static final int MAX_CHECKED_CHANGES_PER_STEP = 4096;

@@ -15,10 +15,14 @@ class CommitStateTest {
   void allowsExactlyTheDocumentedTransitions() {
     Map<CommitState, List<CommitState>> successors =
         Map.of(
-            CommitState.QUEUED, List.of(CommitState.INLINE, ON_WORKER, ANSWERED),
-            CommitState.INLINE, List.of(CommitState.QUEUED, ANSWERED),
-            ON_WORKER, List.of(ON_WORKER, CommitState.QUEUED, ANSWERED),
-            ANSWERED, List.of());
+            CommitState.QUEUED,
+            List.of(CommitState.INLINE, ON_WORKER, ANSWERED),
+            CommitState.INLINE,
+            List.of(CommitState.QUEUED, ANSWERED),
+            ON_WORKER,
+            List.of(ON_WORKER, CommitState.QUEUED, ANSWERED),
+            ANSWERED,
+            List.of());
 
     for (CommitState state : successors.keySet()) {
       for (CommitState next : successors.keySet()) {

@@ -6,23 +6,17 @@ import io.revmirror.client.CommitResult;
 import io.revmirror.client.ConflictException;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.TransactionOptions;
-import io.revmirror.client.UnavailableException;
-import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.Futures;
 import io.revmirror.client.internal.commit.AttemptResult;
 import io.revmirror.client.internal.commit.CommitSubmission;
 import io.revmirror.client.internal.commit.TransactionFuture;
 import io.revmirror.client.internal.commit.TransactionSlots;
-import io.revmirror.client.internal.read.SourceView;
-import io.revmirror.client.internal.read.StalenessBound;
 import io.revmirror.client.internal.trace.TraceRecorder;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.commit.Conflict;
-import io.revmirror.protocol.commit.RetryTiming;
 import io.revmirror.protocol.trace.TraceStage;
-import java.time.Duration;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -35,10 +29,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One call of {@code transact}: runs the body until an attempt commits or the deadline passes.
+ * {@link RunState} lists its states.
  *
  * <p>Steps alternate between {@code executor}, which runs application code and completes the
  * result, and the event loop. Only one step runs at a time, and each hand-off orders their memory
- * accesses.
+ * accesses. Only steps change the state. An abort, which may run beside a step, completes the
+ * result from the state that it finds, and the steps then end at the next body or request.
  *
  * <p>Safety (P11): the leader validates the read set before it commits or rejects the writes. Any
  * other outcome, and one of a body that has observed more than its read set, is reported only if
@@ -46,38 +42,22 @@ import org.jspecify.annotations.Nullable;
  * view.
  */
 final class TransactionRun<T extends @Nullable Object> {
-  private static final int MAX_EXPIRED_VIEW_RERUNS = 3;
-
   private final TransactionRunner runner;
-  private final Function<TransactionBuffer, T> body;
+  private final BodyRunner<T> bodyRunner;
   private final Executor executor;
-  private final boolean isBlocking;
-  private final long startNanos;
-  private final long deadlineNanos;
+  private final Consumer<RevmirrorException> deadlineAbort;
+  private final RunDeadline deadline;
   private final long minRevision;
-  private final String reason;
   private final TraceRecorder trace;
   private final TransactionSlots slots;
   private final TransactionFuture<CommitResult<T>> result = new TransactionFuture<>();
+
+  /** Whether the runner's statistics include this call, which a step and an abort may both end. */
   private final AtomicBoolean isCounted = new AtomicBoolean();
 
-  /** Completes the result, once the outcome is known. */
-  private volatile @Nullable Runnable finalStep;
+  private volatile RunState<T> state = new RunState.Created<>();
 
-  /** Whether new views include every commit saved before the call. */
-  private boolean isFresh;
-
-  /** The revision of this attempt's view, or 0 if it has none or a fresh one. */
-  private long unconfirmedRevision;
-
-  /** Whether the {@code beforeCommit} action of this attempt has thrown. */
-  private volatile boolean hasActionFailed;
-
-  private volatile boolean isDeadlineEnforced;
-  private int attemptCount;
-  private int expiredViewCount;
-  private long bodyNanos;
-  private long submissionNanos;
+  /** The token of the last conflict, which every later attempt presents to the leader. */
   private long grantToken = Conflict.NO_GRANT;
 
   /** {@code stepExecutor} is a {@link CallerExecutor} for a blocking call. */
@@ -87,38 +67,32 @@ final class TransactionRun<T extends @Nullable Object> {
       Function<TransactionBuffer, T> body,
       Executor stepExecutor) {
     this.runner = runner;
-    this.body = body;
-    isBlocking = stepExecutor instanceof CallerExecutor;
-    isFresh = runner.backend.hasBlockingViews();
-    executor =
-        isBlocking
-            ? stepExecutor
-            : step ->
-                runner.context.dispatchTask(stepExecutor, step, result::isDone, this::abortRun);
-    startNanos = runner.context.getNanoTime();
-    trace = runner.backend.beginTrace(startNanos);
-    deadlineNanos =
-        startNanos
-            + options
-                .getTimeout()
-                .map(Duration::toNanos)
-                .orElse(runner.context.getConfig().commitTimeoutNanos());
+    if (stepExecutor instanceof CallerExecutor) {
+      executor = stepExecutor;
+      deadlineAbort = cause -> stepExecutor.execute(() -> abortRun(cause));
+    } else {
+      executor =
+          step -> runner.context.dispatchTask(stepExecutor, step, result::isDone, this::abortRun);
+      deadlineAbort = this::abortRun;
+    }
+    deadline = new RunDeadline(runner.context, options);
+    bodyRunner = new BodyRunner<>(runner, body, options, deadline);
+    trace = runner.backend.beginTrace(deadline.startNanos);
     minRevision = options.getMinRevision();
-    reason = options.getReason();
-    slots = runner.sender.requestSlots(deadlineNanos - startNanos);
+    slots = runner.sender.requestSlots(deadline.getTimeoutNanos());
   }
 
   CompletableFuture<CommitResult<T>> start(boolean mayRunInline) {
-    long floor = Math.max(minRevision, runner.backend.getRevisionFloor());
+    long minViewRevision = getMinViewRevision();
     try {
       if (mayRunInline
           && slots.getAdmission().state() == Future.State.SUCCESS
-          && !runner.backend.isBehind(floor)) {
-        runAttempt(floor);
+          && !runner.backend.isBehind(minViewRevision)) {
+        runBody(minViewRevision);
       } else {
-        waitForAdmission();
+        awaitAdmission();
       }
-      enforceDeadline();
+      deadline.enforceOn(result, deadlineAbort);
     } catch (Error e) {
       // Only the result can name an attempt that has been sent, and it ends by its deadline.
       // That path allocates nothing, since the heap may still be full.
@@ -130,257 +104,207 @@ final class TransactionRun<T extends @Nullable Object> {
     return result;
   }
 
-  /** Two threads may both register the deadline, since an abort can be repeated. */
-  private void enforceDeadline() {
-    if (!isDeadlineEnforced && !result.isDone()) {
-      runner.context.enforceDeadline(
-          result,
-          deadlineNanos,
-          isBlocking ? cause -> executor.execute(() -> abortRun(cause)) : this::abortRun);
-      isDeadlineEnforced = true;
-    }
+  /** Precedes every hand-off, after which another thread may run the next step. */
+  private <S extends RunState<T>> S enterState(S next) {
+    RunState<T> current = state;
+    state = current.transitionTo(next);
+    return next;
   }
 
-  private void waitForAdmission() {
+  private long getMinViewRevision() {
+    return Math.max(minRevision, runner.backend.getRevisionFloor());
+  }
+
+  private void awaitAdmission() {
+    enterState(new RunState.AwaitingAdmission<>());
     trace.beginStage(TraceStage.ADMISSION_WAIT);
     Futures.addCallback(
         slots.getAdmission(),
         (_, refusal) -> {
           if (refusal == null) {
-            scheduleAttempt();
+            awaitRevision();
           } else {
             scheduleFailure(refusal);
           }
         });
   }
 
-  private void scheduleAttempt() {
-    long floor = Math.max(minRevision, runner.backend.getRevisionFloor());
+  private void awaitRevision() {
+    enterState(new RunState.AwaitingRevision<>());
+    long minViewRevision = getMinViewRevision();
     trace.beginStage(TraceStage.CALLER_WAKE_UP);
-    runAfter(limitToDeadline(runner.backend.waitForRevision(floor)), () -> runAttempt(floor));
+    runAfter(
+        deadline.limitWait(runner.backend.waitForRevision(minViewRevision)),
+        () -> runBody(minViewRevision));
   }
 
-  private CompletableFuture<?> limitToDeadline(CompletableFuture<?> readable) {
-    ClientContext context = runner.context;
-
-    long remainingNanos = Math.max(0, deadlineNanos - context.getNanoTime());
-    if (readable.isDone() || remainingNanos >= context.getConfig().readTimeoutNanos()) {
-      return readable;
-    }
-    return CompletableFuture.anyOf(
-        readable,
-        context.<@Nullable Void>callOnLoop(
-            timeout -> context.getLoop().schedule(remainingNanos, () -> timeout.complete(null))));
-  }
-
-  private void runAttempt(long minViewRevision) {
+  private void runBody(long minViewRevision) {
+    enterState(new RunState.RunningBody<>());
     if (result.isDone()) {
-      failTransaction(Failures.fromCode(ErrorCode.CLOSED, "the transaction was abandoned"));
+      failRun(Failures.fromCode(ErrorCode.CLOSED, "the transaction was abandoned"));
       return;
     }
     try {
       runner.backend.requireUnambiguous(minRevision);
       runner.backend.requireNotLost(minViewRevision);
     } catch (RevmirrorException e) {
-      failTransaction(e);
+      failRun(e);
       return;
     }
-    attemptCount++;
     trace.beginBody();
-    unconfirmedRevision = 0;
-    hasActionFailed = false;
-    Runnable nextStep;
-    boolean needsFreshView;
-    try (TransactionBuffer buffer = new TransactionBuffer(() -> openView(minViewRevision))) {
-      nextStep = runBody(buffer);
-      needsFreshView = !buffer.isValidatedByCommit();
-    } catch (Throwable failure) {
-      nextStep = () -> onBodyFailed(failure);
-      needsFreshView = !isViewFailure(failure);
-    }
-    if (needsFreshView && unconfirmedRevision != 0) {
-      confirmView(nextStep);
+    BodyResult<T> bodyResult = bodyRunner.runBody(minViewRevision);
+    if (bodyResult.needsConfirmation()) {
+      confirmView(bodyResult);
     } else {
-      nextStep.run();
+      useBodyResult(bodyResult);
     }
   }
 
-  /** Such a failure reports nothing about the rows or the indexes. */
-  private static boolean isViewFailure(Throwable failure) {
-    return failure instanceof UnavailableException refusal
-        && (refusal.getCode() == ErrorCode.STALE || refusal.getCode() == ErrorCode.VIEW_EXPIRED);
-  }
-
-  private SourceView openView(long minViewRevision) {
-    SourceView view = runner.backend.openView(minViewRevision);
-    unconfirmedRevision = isFresh ? 0 : view.getRevision();
-    return view;
-  }
-
-  /** Runs {@code nextStep} if the store is still at the view's revision, and else the body. */
-  private void confirmView(Runnable nextStep) {
+  /** Uses {@code bodyResult} if the store is still at its revision, and else reruns the body. */
+  private void confirmView(BodyResult<T> bodyResult) {
+    RunState.ConfirmingView<T> confirming = enterState(new RunState.ConfirmingView<>(bodyResult));
     slots.releaseSlots();
     trace.beginStage(TraceStage.NETWORK);
     CompletableFuture<?> freshness = runner.backend.waitUntilFresh();
     Futures.addCallback(
-        limitToDeadline(freshness),
+        deadline.limitWait(freshness),
         (_, failure) -> {
-          isFresh = failure == null && freshness.state() == Future.State.SUCCESS;
-          if (!isFresh) {
+          if (failure != null) {
+            scheduleFailure(failure);
+          } else if (freshness.state() != Future.State.SUCCESS) {
             scheduleFailure(
-                failure != null
-                    ? failure
-                    : Failures.fromCode(
-                        ErrorCode.TIMEOUT,
-                        "the store did not confirm its revision within the commit timeout"));
-          } else if (runner.backend.isBehind(unconfirmedRevision + 1)) {
-            executor.execute(nextStep);
+                Failures.fromCode(
+                    ErrorCode.TIMEOUT,
+                    "the store did not confirm its revision within the commit timeout"));
           } else {
-            scheduleAttempt();
+            onStoreConfirmed(confirming);
           }
         });
   }
 
-  /** Returns the step that follows once the view is closed. */
-  private Runnable runBody(TransactionBuffer buffer) {
-    long bodyStartNanos = runner.context.getNanoTime();
-    T value;
-    try {
-      value = body.apply(buffer);
-    } catch (Throwable e) {
-      StalenessBound.checkFailedCallback(buffer, e);
-      throw e;
+  private void onStoreConfirmed(RunState.ConfirmingView<T> confirming) {
+    bodyRunner.markFresh();
+    if (runner.backend.isBehind(confirming.bodyResult().unconfirmedRevision() + 1)) {
+      executor.execute(() -> useBodyResult(confirming.bodyResult()));
+    } else {
+      awaitRevision();
     }
-    if (buffer.isReadOnly()) {
-      long revision = buffer.getRevision();
-      // A store client may have learned of a vouch only while it opened the view.
-      runner.backend.requireUnambiguous(minRevision);
-      buffer.checkStaleness();
-      return () -> {
+  }
+
+  private void useBodyResult(BodyResult<T> bodyResult) {
+    switch (bodyResult) {
+      case BodyResult.ReadOnly<T> read -> {
+        enterState(new RunState.Read<>());
         slots.releaseSlots();
         trace.endTransaction(0);
-        result.complete(new CommitResult<>(value, revision, TransactionId.NONE, attemptCount));
-      };
+        result.complete(
+            new CommitResult<>(
+                read.value(), read.revision(), TransactionId.NONE, bodyRunner.getAttemptCount()));
+      }
+      case BodyResult.Written<T> written -> {
+        if (slots.tryMarkSent(written.payload())) {
+          submitAttempt(written);
+        } else {
+          awaitAdmission();
+        }
+      }
+      case BodyResult.ViewExpired<T> expired -> rerunUnlessExpired(expired::cause);
+      case BodyResult.Thrown<T> thrown -> failRun(thrown.cause());
     }
-    runner.backend.requireUnambiguous(minRevision);
-    submissionNanos = runner.context.getNanoTime();
-    bodyNanos = submissionNanos - bodyStartNanos;
-    RetryTiming timing =
-        RetryTiming.ofNanos(
-            bodyNanos,
-            runner.getMedianLatencyNanos(),
-            getRetryDeadlineNanos() - submissionNanos,
-            /* acceptsPendingRevision= */ !runner.backend.hasBlockingViews());
-    Consumer<TransactionId> action = buffer.getBeforeCommitAction();
+  }
+
+  private void submitAttempt(BodyResult.Written<T> attempt) {
+    RunState.Committing<T> committing = enterState(new RunState.Committing<>(attempt));
+    BeforeCommitAction action = attempt.action();
     CommitSubmission submission =
         new CommitSubmission(
-            buffer.buildPayload(timing, reason),
+            attempt.payload(),
             grantToken,
-            deadlineNanos,
+            deadline.deadlineNanos,
             slots,
             result,
             () -> runner.backend.requireUnambiguous(minRevision),
-            action == null
-                ? null
-                : id -> CompletableFuture.runAsync(() -> runAction(action, id), executor));
-    return () -> submitAttempt(value, submission);
-  }
-
-  private void runAction(Consumer<TransactionId> action, TransactionId transactionId) {
-    try {
-      action.accept(transactionId);
-    } catch (Throwable e) {
-      hasActionFailed = true;
-      throw e;
-    }
-  }
-
-  private void submitAttempt(T value, CommitSubmission submission) {
-    if (slots.tryMarkSent(submission.payload())) {
-      enforceDeadline();
-      trace.beginAttempt();
-      Futures.addCallback(
-          runner.sender.submitAttempt(submission),
-          (outcome, failure) -> onAttemptEnded(value, outcome, failure));
-    } else {
-      waitForAdmission();
-    }
-  }
-
-  private void onBodyFailed(Throwable failure) {
-    if (failure instanceof UnavailableException unavailable
-        && unavailable.getCode() == ErrorCode.VIEW_EXPIRED
-        && ++expiredViewCount <= MAX_EXPIRED_VIEW_RERUNS) {
-      rerunUnlessExpired(() -> unavailable);
-    } else {
-      failTransaction(failure);
-    }
+            action == null ? null : id -> action.runAsync(id, executor));
+    deadline.enforceOn(result, deadlineAbort);
+    trace.beginAttempt();
+    Futures.addCallback(
+        runner.sender.submitAttempt(submission),
+        (outcome, failure) -> onAttemptEnded(committing, outcome, failure));
   }
 
   private void onAttemptEnded(
-      T value, @Nullable AttemptResult outcome, @Nullable Throwable failure) {
+      RunState.Committing<T> committing,
+      @Nullable AttemptResult outcome,
+      @Nullable Throwable failure) {
     if (!(outcome instanceof AttemptResult.Saved)) {
       slots.releaseSlots();
     }
     switch (outcome) {
-      case null -> onAttemptFailed(requireNonNull(failure));
-      case AttemptResult.Saved saved -> {
-        finalStep =
-            () -> {
-              runner.backend.raiseRevisionFloor(saved.revision());
-              completeTransaction(value, saved);
-            };
-
-        runAfter(
-            runner
-                .makeVisible(saved.revision(), saved.transactionId().sessionId())
-                .thenRun(
-                    () -> {
-                      slots.releaseSlots();
-                      trace.endAttempt(saved.transactionId(), null);
-                    }),
-            () -> {
-              trace.endTransaction(saved.revision());
-              completeTransaction(value, saved);
-            });
-      }
+      case null -> onAttemptFailed(committing.attempt(), requireNonNull(failure));
+      case AttemptResult.Saved saved -> awaitVisibility(committing.attempt(), saved);
       case AttemptResult.Aborted aborted -> {
         trace.endAttempt(TransactionId.NONE, null); // No node has its stages.
         rerunUnlessExpired(aborted::cause);
       }
       case AttemptResult.Conflicted(TransactionId transactionId, Conflict conflict) -> {
         trace.endAttempt(transactionId, conflict);
-        runner.conflictCount.increment();
-        grantToken = conflict.grantToken();
-        // There is no back-off, because the leader paces contending clients by delaying its
-        // replies.
-        Futures.addCallback(
-            limitToDeadline(runner.backend.waitForPendingRevision(conflict.revision())),
-            (_, _) -> rerunUnlessExpired(() -> createConflictFailure(conflict)));
+        awaitConflictRevision(conflict);
       }
     }
   }
 
-  private void onAttemptFailed(Throwable failure) {
-    if (hasActionFailed && unconfirmedRevision != 0) {
+  private void onAttemptFailed(BodyResult.Written<T> attempt, Throwable failure) {
+    BeforeCommitAction action = attempt.action();
+    if (action != null && action.hasFailed() && attempt.unconfirmedRevision() != 0) {
       // Nothing is sent until the action has succeeded, so the body may run again.
       trace.endAttempt(TransactionId.NONE, null);
-      confirmView(() -> failTransaction(failure));
+      confirmView(new BodyResult.Thrown<>(failure, attempt.unconfirmedRevision()));
     } else {
       scheduleFailure(failure);
     }
   }
 
-  /** No attempt is sent in the last tenth of the timeout, where it would likely end as unknown. */
-  private long getRetryDeadlineNanos() {
-    return deadlineNanos - (deadlineNanos - startNanos) / 10 - bodyNanos;
+  /** There is no back-off, because the leader paces contending clients by delaying its replies. */
+  private void awaitConflictRevision(Conflict conflict) {
+    RunState.Conflicted<T> conflicted = enterState(new RunState.Conflicted<>(conflict));
+    runner.conflictCount.increment();
+    grantToken = conflict.grantToken();
+    Futures.addCallback(
+        deadline.limitWait(runner.backend.waitForPendingRevision(conflict.revision())),
+        (_, _) -> rerunUnlessExpired(() -> createConflictFailure(conflicted.conflict())));
+  }
+
+  private void awaitVisibility(BodyResult.Written<T> attempt, AttemptResult.Saved commit) {
+    CommitResult<T> commitResult =
+        new CommitResult<>(
+            attempt.value(),
+            commit.revision(),
+            commit.transactionId(),
+            bodyRunner.getAttemptCount(),
+            commit.deletedCount() < 0
+                ? OptionalInt.empty()
+                : OptionalInt.of(commit.deletedCount()));
+    RunState.Saved<T> saved =
+        enterState(new RunState.Saved<>(commitResult, attempt.submissionNanos()));
+    runAfter(
+        runner
+            .makeVisible(commit.revision(), commit.transactionId().sessionId())
+            .thenRun(
+                () -> {
+                  slots.releaseSlots();
+                  trace.endAttempt(commit.transactionId(), null);
+                }),
+        () -> {
+          trace.endTransaction(commit.revision());
+          reportSaved(saved);
+        });
   }
 
   private void rerunUnlessExpired(Supplier<RevmirrorException> failure) {
-    if (runner.context.hasPassed(getRetryDeadlineNanos())) {
+    if (runner.context.hasPassed(deadline.getRetryDeadlineNanos())) {
       scheduleFailure(failure.get());
     } else {
-      scheduleAttempt();
+      awaitRevision();
     }
   }
 
@@ -388,41 +312,42 @@ final class TransactionRun<T extends @Nullable Object> {
     Futures.addCallback(prerequisite, (_, _) -> executor.execute(step));
   }
 
-  private void completeTransaction(T value, AttemptResult.Saved saved) {
-    if (!isCounted.getAndSet(true)) {
-      runner.commitCount.increment();
-      long nowNanos = runner.context.getNanoTime();
-      runner.totalCommitNanos.add(nowNanos - startNanos);
-      if (!slots.isLarge()) {
-        runner.recordLatency(nowNanos - submissionNanos);
-      }
-    }
-    result.complete(
-        new CommitResult<>(
-            value,
-            saved.revision(),
-            saved.transactionId(),
-            attemptCount,
-            saved.deletedCount() < 0 ? OptionalInt.empty() : OptionalInt.of(saved.deletedCount())));
+  /** Fails the call from a step that runs on {@code executor}. */
+  private void failRun(Throwable cause) {
+    enterState(new RunState.Failed<>(cause));
+    reportFailure(cause);
   }
 
-  private void scheduleFailure(Throwable failure) {
-    Runnable step = () -> failTransaction(failure);
-    finalStep = step;
-    executor.execute(step);
+  private void scheduleFailure(Throwable cause) {
+    enterState(new RunState.Failed<>(cause));
+    executor.execute(() -> reportFailure(cause));
   }
 
   /** Ends the call without waiting for its next step, which may run concurrently. */
   private void abortRun(RevmirrorException cause) {
-    Runnable step = finalStep;
-    if (step == null) {
-      failTransaction(cause);
-    } else {
-      step.run();
+    switch (state) {
+      case RunState.Saved<T> saved -> {
+        runner.backend.raiseRevisionFloor(saved.result().revision());
+        reportSaved(saved);
+      }
+      case RunState.Failed<T> failed -> reportFailure(failed.cause());
+      default -> reportFailure(cause);
     }
   }
 
-  private void failTransaction(Throwable failure) {
+  private void reportSaved(RunState.Saved<T> saved) {
+    if (!isCounted.getAndSet(true)) {
+      runner.commitCount.increment();
+      long nowNanos = runner.context.getNanoTime();
+      runner.totalCommitNanos.add(nowNanos - deadline.startNanos);
+      if (!slots.isLarge()) {
+        runner.recordLatency(nowNanos - saved.submissionNanos());
+      }
+    }
+    result.complete(saved.result());
+  }
+
+  private void reportFailure(Throwable failure) {
     slots.releaseSlots();
     if (failure instanceof RevmirrorException cause && !isCounted.getAndSet(true)) {
       trace.failTransaction(cause);
@@ -434,6 +359,6 @@ final class TransactionRun<T extends @Nullable Object> {
   private ConflictException createConflictFailure(Conflict conflict) {
     return new ConflictException(
         "the transaction still conflicts after %d attempts: %s changed at revision %d"
-            .formatted(attemptCount, conflict.describeKey(), conflict.revision()));
+            .formatted(bodyRunner.getAttemptCount(), conflict.describeKey(), conflict.revision()));
   }
 }
