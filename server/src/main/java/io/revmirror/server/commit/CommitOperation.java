@@ -17,9 +17,9 @@ import io.revmirror.server.decision.Committer;
 import io.revmirror.server.decision.Decision;
 import io.revmirror.server.decision.EtcdDeletionWindow;
 import io.revmirror.server.decision.WriteOperation;
-import io.revmirror.server.lease.LeaseManager;
-import io.revmirror.server.lease.LockHistory;
-import io.revmirror.server.lease.ReplyReceiver;
+import io.revmirror.server.retrylock.LockHistory;
+import io.revmirror.server.retrylock.ReplyReceiver;
+import io.revmirror.server.retrylock.RetryLockManager;
 import io.revmirror.server.session.PendingSessions;
 import io.revmirror.server.validation.ChangeSet;
 import io.revmirror.server.validation.CommitException;
@@ -55,7 +55,7 @@ final class CommitOperation implements WriteOperation {
       ReadValidator readValidator,
       ConflictHandler conflicts,
       EtcdDeletionWindow etcdDeletions,
-      LeaseManager leases,
+      RetryLockManager retryLocks,
       int maxCommitBytes,
       LongSupplier nanoClock) {}
 
@@ -68,7 +68,7 @@ final class CommitOperation implements WriteOperation {
 
   private CommitState state = CommitState.QUEUED;
 
-  /** Null until the first validation, which ends the request's lease. */
+  /** Null until the first validation, which ends the request's retry lock. */
   private @Nullable LockHistory lockHistory;
 
   CommitOperation(
@@ -130,7 +130,7 @@ final class CommitOperation implements WriteOperation {
   @Override
   public ValidationResult validate(Supplier<ValidationResult> evaluation) {
     if (lockHistory == null) {
-      lockHistory = context.leases.redeemLease(request);
+      lockHistory = context.retryLocks.endLockOfRetry(request);
     }
     Message sessionReply = SessionCheck.checkSession(context.sessions, request);
     if (sessionReply != null) {
@@ -141,7 +141,7 @@ final class CommitOperation implements WriteOperation {
       if (context.conflicts.handleConflict(
           request,
           state instanceof CommitState.OnWorker onWorker ? onWorker.readScan() : null,
-          lockHistory.heldLease(),
+          lockHistory.heldLock(),
           () -> predictChanges(evaluation),
           receiver)) {
         markAnswered(CostMeter.estimateValidationNanos(request));
@@ -158,7 +158,7 @@ final class CommitOperation implements WriteOperation {
 
   @Override
   public boolean tryAwaitRetryLock(ChangeSet changes) {
-    return context.leases.tryDeferWrite(request, changes, this, requireNonNull(lockHistory));
+    return context.retryLocks.tryDeferWrite(request, changes, this, requireNonNull(lockHistory));
   }
 
   @Override

@@ -19,9 +19,9 @@ import io.revmirror.server.decision.Committer;
 import io.revmirror.server.decision.EtcdDeletionWindow;
 import io.revmirror.server.decision.Operation;
 import io.revmirror.server.decision.WriteOperation;
-import io.revmirror.server.lease.HotEntries;
-import io.revmirror.server.lease.LeaseManager;
-import io.revmirror.server.lease.ReplyReceiver;
+import io.revmirror.server.retrylock.HotEntries;
+import io.revmirror.server.retrylock.ReplyReceiver;
+import io.revmirror.server.retrylock.RetryLockManager;
 import io.revmirror.server.scheduler.MirrorLagMonitor;
 import io.revmirror.server.scheduler.OperationScheduler;
 import io.revmirror.server.scheduler.Pacer;
@@ -62,7 +62,7 @@ public final class CommitPipeline {
   private final PendingState pending;
   private final Batcher batcher;
   private final PendingSessions sessions;
-  private final LeaseManager leases;
+  private final RetryLockManager retryLocks;
   private final HotEntries hotEntries;
   private final CommitOperation.Context commitContext;
   private final OutcomeResolver resolver;
@@ -103,8 +103,9 @@ public final class CommitPipeline {
             committer, batcher, sessions, pending, pacer, environment, coreLoop, worker);
     this.backfill =
         new IndexBackfill(pending, scheduler, config.maxCommitBytes(), environment::nanoTime);
-    this.leases =
-        new LeaseManager(pending, batcher, environment, coreLoop, scheduler::enqueueWithPriority);
+    this.retryLocks =
+        new RetryLockManager(
+            pending, batcher, environment, coreLoop, scheduler::enqueueWithPriority);
     this.hotEntries = new HotEntries(pending);
     ReadValidator readValidator = new ReadValidator(state, pending);
     this.commitContext =
@@ -114,9 +115,9 @@ public final class CommitPipeline {
             batcher,
             committer,
             readValidator,
-            new ConflictHandler(pending, readValidator, leases, hotEntries),
+            new ConflictHandler(pending, readValidator, retryLocks, hotEntries),
             etcdDeletions,
-            leases,
+            retryLocks,
             config.maxCommitBytes(),
             environment::nanoTime);
     this.resolver = new OutcomeResolver(state, pending, sessions, batcher, history, coreLoop);
@@ -143,11 +144,11 @@ public final class CommitPipeline {
     if (request instanceof CommitRequest commit) {
       WriteOperation operation =
           new CommitOperation(commitContext, requester, commit, prepared, receiver);
-      // An expensive retry may wait for its turn, so its lease must still be able to expire.
+      // An expensive retry may wait for its turn, so its retry lock must still be able to expire.
       boolean hasPriority =
           operation.isExpensive()
               ? commit.grantToken() != Conflict.NO_GRANT
-              : leases.tryExpediteRetry(commit);
+              : retryLocks.tryExpediteRetry(commit);
       if (hasPriority && !scheduler.isClosed()) {
         scheduler.enqueueWithPriority(operation);
       } else {
@@ -249,7 +250,7 @@ public final class CommitPipeline {
     Failure failure = new Failure(refusal, "this node is no longer the leader");
     scheduler.close(failure);
     batcher.abandonBatches(failure);
-    leases.close(failure);
+    retryLocks.close(failure);
   }
 
   private void handleRequest(Requester requester, Message request, ReplyReceiver receiver) {

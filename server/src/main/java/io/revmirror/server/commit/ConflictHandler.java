@@ -3,10 +3,10 @@ package io.revmirror.server.commit;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.ReadRange;
-import io.revmirror.server.lease.HotEntries;
-import io.revmirror.server.lease.LeaseManager;
-import io.revmirror.server.lease.LockRanges;
-import io.revmirror.server.lease.ReplyReceiver;
+import io.revmirror.server.retrylock.HotEntries;
+import io.revmirror.server.retrylock.LockRanges;
+import io.revmirror.server.retrylock.ReplyReceiver;
+import io.revmirror.server.retrylock.RetryLockManager;
 import io.revmirror.server.state.RecentChange;
 import io.revmirror.server.validation.ChangeSet;
 import io.revmirror.server.validation.CommitException;
@@ -22,17 +22,17 @@ import org.jspecify.annotations.Nullable;
 final class ConflictHandler {
   private final PendingState pending;
   private final ReadValidator readValidator;
-  private final LeaseManager leases;
+  private final RetryLockManager retryLocks;
   private final HotEntries hotEntries;
 
   ConflictHandler(
       PendingState pending,
       ReadValidator readValidator,
-      LeaseManager leases,
+      RetryLockManager retryLocks,
       HotEntries hotEntries) {
     this.pending = pending;
     this.readValidator = readValidator;
-    this.leases = leases;
+    this.retryLocks = retryLocks;
     this.hotEntries = hotEntries;
   }
 
@@ -46,11 +46,11 @@ final class ConflictHandler {
   boolean handleConflict(
       CommitRequest request,
       @Nullable ReadScan scan,
-      boolean heldLease,
+      boolean heldLock,
       Supplier<ChangeSet> expectedChanges,
       ReplyReceiver receiver) {
-    // The lease has ended, so its holder must not move to a worker. Its reads are recent.
-    CostMeter searchMeter = heldLease ? new CostMeter(Long.MAX_VALUE) : pending.getMeter();
+    // The retry lock has ended, so its holder must not move to a worker. Its reads are recent.
+    CostMeter searchMeter = heldLock ? new CostMeter(Long.MAX_VALUE) : pending.getMeter();
     RecentChange change = readValidator.findConflict(request, scan, searchMeter);
     if (change == null) {
       return false;
@@ -58,15 +58,15 @@ final class ConflictHandler {
     ReadRange read = findChangedRead(request, change);
     if (read != null) {
       hotEntries.recordConflict(change);
-      leases.scheduleRetry(
+      retryLocks.scheduleRetry(
           request,
-          LockRanges.selectRanges(request, read, expectedChanges, readValidator, heldLease),
+          LockRanges.selectRanges(request, read, expectedChanges, readValidator, heldLock),
           LockRanges.needsAllReads(request) ? getSortedReads(request, scan) : null,
           change,
-          heldLease,
+          heldLock,
           receiver);
     } else {
-      leases.replyWithoutLease(change, receiver);
+      retryLocks.replyWithoutRetryLock(change, receiver);
     }
     return true;
   }

@@ -12,7 +12,7 @@ import io.revmirror.raft.RaftNode;
 import io.revmirror.raft.model.VouchedLog;
 import io.revmirror.server.commit.CommitPipeline;
 import io.revmirror.server.commit.Requester;
-import io.revmirror.server.lease.ReplyReceiver;
+import io.revmirror.server.retrylock.ReplyReceiver;
 import io.revmirror.server.stream.History;
 import io.revmirror.server.validation.CommitException;
 import io.revmirror.server.validation.PreparedWrites;

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when each operation runs and when the open batch is proposed. One loop task takes one
- * step in the {@link ExpensiveLane}, and then runs the {@link CheapLane} up to a time budget, so
- * neither can starve the other. Priority operations precede both, which the leases rely on.
+ * step in the {@link WorkerQueue}, and then runs the {@link InlineQueue} up to a time budget, so
+ * neither can starve the other. Priority operations precede both, which the retry locks rely on.
  */
 public final class OperationScheduler {
   /** The client of index backfills. */
@@ -32,8 +32,8 @@ public final class OperationScheduler {
   private static final long TIMER_SLACK_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
 
   private final Queue<Operation> priorityOperations = new ArrayDeque<>();
-  private final CheapLane cheapLane;
-  private final ExpensiveLane expensiveLane;
+  private final InlineQueue inlineQueue;
+  private final WorkerQueue workerQueue;
   private final Batcher batcher;
   private final PendingSessions sessions;
   private final Environment environment;
@@ -60,26 +60,25 @@ public final class OperationScheduler {
     this.sessions = sessions;
     this.environment = environment;
     this.coreLoop = coreLoop;
-    expensiveLane =
-        new ExpensiveLane(this, committer, pending, pacer, environment, coreLoop, worker);
-    cheapLane = new CheapLane(this, committer, pending.getMeter(), pacer, coreLoop);
+    workerQueue = new WorkerQueue(this, committer, pending, pacer, environment, coreLoop, worker);
+    inlineQueue = new InlineQueue(this, committer, pending.getMeter(), pacer, coreLoop);
   }
 
   public void enqueue(long clientId, Operation operation) {
     if (closeRefusal != null) {
       operation.refuse(closeRefusal);
     } else if (operation instanceof WriteOperation write && write.isExpensive()) {
-      expensiveLane.addOperation(write, /* hasPriority= */ false, environment.nanoTime());
+      workerQueue.addOperation(write, /* hasPriority= */ false, environment.nanoTime());
     } else {
-      cheapLane.queue.addItem(clientId, operation, environment.nanoTime());
+      inlineQueue.fairQueue.addItem(clientId, operation, environment.nanoTime());
     }
     scheduleTask();
   }
 
   /** Refuses the operations that have waited too long. Call it periodically. */
   public void tick() {
-    cheapLane.refuseOverdueOperations(environment.nanoTime());
-    expensiveLane.refuseOverdueOperations(environment.nanoTime());
+    inlineQueue.refuseOverdueOperations(environment.nanoTime());
+    workerQueue.refuseOverdueOperations(environment.nanoTime());
     scheduleTask();
   }
 
@@ -103,8 +102,8 @@ public final class OperationScheduler {
     while (!priorityOperations.isEmpty()) {
       priorityOperations.remove().refuse(refusal);
     }
-    cheapLane.close(refusal);
-    expensiveLane.close(refusal);
+    inlineQueue.close(refusal);
+    workerQueue.close(refusal);
   }
 
   /** Arranges for whatever can make progress to run. */
@@ -112,8 +111,8 @@ public final class OperationScheduler {
     if (isTaskScheduled || !isActive()) {
       return;
     }
-    long delayNanos = Math.min(findExpensiveDelayNanos(), batcher.findProposalDelayNanos());
-    if (canRunCheapOperation() || delayNanos == 0) {
+    long delayNanos = Math.min(findWorkerDelayNanos(), batcher.findProposalDelayNanos());
+    if (canRunInlineOperation() || delayNanos == 0) {
       isTaskScheduled = true;
       coreLoop.execute(this::runTask);
     } else if (delayNanos != Long.MAX_VALUE) {
@@ -125,8 +124,8 @@ public final class OperationScheduler {
   void requeueOperation(WriteOperation operation, Decision.Postponed reason, boolean hasPriority) {
     switch (reason) {
       case TOO_EXPENSIVE ->
-          expensiveLane.addOperation(operation, hasPriority, environment.nanoTime());
-      case EVALUATION_LOCK -> expensiveLane.addBlockedOperation(operation);
+          workerQueue.addOperation(operation, hasPriority, environment.nanoTime());
+      case EVALUATION_LOCK -> workerQueue.addBlockedOperation(operation);
       case RENUMBERED -> enqueue(operation.getClientId(), operation);
       case RETRY_LOCK -> {} // It returns through enqueueWithPriority.
     }
@@ -152,8 +151,8 @@ public final class OperationScheduler {
   private void runTask() {
     long clockMillis = sessions.advanceClock();
     runOperations(/* priorityOnly= */ true);
-    if (isActive() && priorityOperations.isEmpty() && findExpensiveDelayNanos() == 0) {
-      expensiveLane.runStep();
+    if (isActive() && priorityOperations.isEmpty() && findWorkerDelayNanos() == 0) {
+      workerQueue.runStep();
     }
     runOperations(/* priorityOnly= */ false);
 
@@ -170,8 +169,9 @@ public final class OperationScheduler {
         isActive() && batcher.hasCapacity() && nowNanos - startNanos < MAX_TASK_NANOS;
         nowNanos = environment.nanoTime()) {
       if (!priorityOperations.isEmpty()) {
-        cheapLane.executeOperation(priorityOperations.remove(), /* hasPriority= */ true, nowNanos);
-      } else if (priorityOnly || !cheapLane.runNextOperation(nowNanos)) {
+        inlineQueue.executeOperation(
+            priorityOperations.remove(), /* hasPriority= */ true, nowNanos);
+      } else if (priorityOnly || !inlineQueue.runNextOperation(nowNanos)) {
         return;
       }
     }
@@ -181,12 +181,12 @@ public final class OperationScheduler {
     return closeRefusal == null && !isPaused;
   }
 
-  private boolean canRunCheapOperation() {
+  private boolean canRunInlineOperation() {
     return batcher.hasCapacity()
-        && (!priorityOperations.isEmpty() || cheapLane.queue.selectFlow() != null);
+        && (!priorityOperations.isEmpty() || inlineQueue.fairQueue.selectFlow() != null);
   }
 
-  private long findExpensiveDelayNanos() {
-    return batcher.hasCapacity() ? expensiveLane.findDelayNanos() : Long.MAX_VALUE;
+  private long findWorkerDelayNanos() {
+    return batcher.hasCapacity() ? workerQueue.findDelayNanos() : Long.MAX_VALUE;
   }
 }

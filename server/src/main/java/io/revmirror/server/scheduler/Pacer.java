@@ -37,7 +37,7 @@ public final class Pacer {
    */
   private static final int STALL_WEIGHT = 5;
 
-  /** Below the longest wait in a lane, so that a sequential writer is never refused. */
+  /** Below the longest wait in a queue, so that a sequential writer is never refused. */
   private static final long MAX_DELAY_NANOS = SECONDS.toNanos(2);
 
   private record Commit(long revision, long costNanos) {}

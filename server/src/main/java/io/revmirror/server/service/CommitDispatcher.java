@@ -7,7 +7,7 @@ import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.server.commit.Requester;
 import io.revmirror.server.consensus.RaftDriver;
 import io.revmirror.server.consensus.RaftHandle;
-import io.revmirror.server.lease.ReplyReceiver;
+import io.revmirror.server.retrylock.ReplyReceiver;
 import io.revmirror.server.validation.PreparedWrites;
 import io.revmirror.server.validation.WritePreparer;
 import java.util.function.Consumer;

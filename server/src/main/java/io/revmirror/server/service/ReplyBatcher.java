@@ -3,7 +3,7 @@ package io.revmirror.server.service;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.runtime.EventLoop;
-import io.revmirror.server.lease.ReplyReceiver;
+import io.revmirror.server.retrylock.ReplyReceiver;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -80,7 +80,7 @@ class IndexedRowsReadTest {
   }
 
   @Test
-  void leaseAfterAConflictOnTheEntryAlsoDefersUpdatesOfItsRows() {
+  void retryLockAfterAConflictOnTheEntryAlsoDefersUpdatesOfItsRows() {
     var reader = beginWrite().readRows(byOwner, "acme");
     session.beginTransaction().putRow("d/b", "{'owner':'acme'}").expectCommit();
     Conflict conflict = (Conflict) reader.submit().resultNow();

@@ -25,7 +25,7 @@ final class SlowMirrorModel {
   private static final double DURATION_MILLIS = 60_000;
   private static final double TIMEOUT_MILLIS = 9000;
 
-  /** When the retry of a delayed mirror gets a lease. */
+  /** When the retry of a delayed mirror gets a retry lock. */
   private enum Policy {
     ALWAYS,
     IF_NOBODY_WAITS,
@@ -46,7 +46,7 @@ final class SlowMirrorModel {
     final List<Double> arrivalsMillis = new ArrayList<>();
     double changeMillis = Double.NEGATIVE_INFINITY;
     double cooldownEndMillis;
-    boolean isLeased;
+    boolean isLocked;
   }
 
   private final Queue<Event> events =
@@ -58,9 +58,9 @@ final class SlowMirrorModel {
   private final double latencyMillis;
   private final double delayMillis;
   private double nowMillis;
-  private double slowLeaseEndMillis;
+  private double slowRetryLockEndMillis;
   private long commitCount;
-  private long nextLeaseCommitCount;
+  private long nextRetryLockCommitCount;
   private int slowCount;
   private int slowCommitCount;
   private int slowAttemptCount;
@@ -105,7 +105,7 @@ final class SlowMirrorModel {
         new Transaction(
             nowMillis, keys.computeIfAbsent(rank, _ -> new Key()), random.nextInt(20) == 0);
     slowCount += transaction.isSlow() ? 1 : 0;
-    runWithoutLease(transaction);
+    runWithoutRetryLock(transaction);
     if (nowMillis < DURATION_MILLIS) {
       scheduleEvent(random.nextExponential() * 1000 / RATE, this::startTransaction);
     }
@@ -119,13 +119,13 @@ final class SlowMirrorModel {
     return random.nextDouble(keyRate) < MAX_KEY_RATE ? rank : random.nextInt(KEY_COUNT);
   }
 
-  private void runWithoutLease(Transaction transaction) {
+  private void runWithoutRetryLock(Transaction transaction) {
     double readMillis = nowMillis;
     Key key = transaction.key();
     scheduleEvent(
         beginAttempt(transaction),
         () -> {
-          if (!key.isLeased && key.changeMillis <= readMillis) {
+          if (!key.isLocked && key.changeMillis <= readMillis) {
             commitTransaction(transaction);
             return;
           }
@@ -138,15 +138,15 @@ final class SlowMirrorModel {
   }
 
   private void promoteWaiters(Key key) {
-    while (!key.isLeased && !key.waiters.isEmpty()) {
+    while (!key.isLocked && !key.waiters.isEmpty()) {
       Transaction waiter = key.waiters.remove();
       if (nowMillis - waiter.startMillis() > TIMEOUT_MILLIS && waiter.isSlow()) {
         continue;
       }
       if (!waiter.isSlow() || admitsWaiter(waiter)) {
-        runWithLease(waiter);
+        runWithRetryLock(waiter);
       } else {
-        runWithoutLease(waiter);
+        runWithoutRetryLock(waiter);
       }
     }
   }
@@ -157,37 +157,38 @@ final class SlowMirrorModel {
       case IF_NOBODY_WAITS -> waiter.key().waiters.stream().allMatch(Transaction::isSlow);
       case QUARTER_OF_THE_TIME -> nowMillis >= waiter.key().cooldownEndMillis;
       case NEVER -> false;
-      case BUDGET -> commitCount >= nextLeaseCommitCount;
+      case BUDGET -> commitCount >= nextRetryLockCommitCount;
       case BUDGET_ONE_AT_A_TIME ->
-          commitCount >= nextLeaseCommitCount && nowMillis >= slowLeaseEndMillis;
+          commitCount >= nextRetryLockCommitCount && nowMillis >= slowRetryLockEndMillis;
       case BUDGET_WITH_RESERVE ->
-          nextLeaseCommitCount - commitCount
+          nextRetryLockCommitCount - commitCount
               <= (nowMillis - waiter.startMillis() > 0.8 * TIMEOUT_MILLIS ? 64 * 256 : 0);
       case BUDGET_OR_NEAR_TIMEOUT ->
-          commitCount >= nextLeaseCommitCount
+          commitCount >= nextRetryLockCommitCount
               || nowMillis - waiter.startMillis() > 0.8 * TIMEOUT_MILLIS;
     };
   }
 
-  private void runWithLease(Transaction holder) {
+  private void runWithRetryLock(Transaction holder) {
     Key key = holder.key();
-    key.isLeased = true;
+    key.isLocked = true;
     key.arrivalsMillis.clear();
-    double leaseMillis = beginAttempt(holder);
+    double holdMillis = beginAttempt(holder);
     if (holder.isSlow()) {
-      slowLeaseEndMillis = nowMillis + leaseMillis;
+      slowRetryLockEndMillis = nowMillis + holdMillis;
     }
     scheduleEvent(
-        leaseMillis,
+        holdMillis,
         () -> {
           commitTransaction(holder);
           if (holder.isSlow()) {
             long delayedCount =
                 key.arrivalsMillis.stream().filter(arrival -> nowMillis - arrival > 10).count();
-            nextLeaseCommitCount = Math.max(commitCount, nextLeaseCommitCount) + 256 * delayedCount;
-            key.cooldownEndMillis = nowMillis + 3 * leaseMillis;
+            nextRetryLockCommitCount =
+                Math.max(commitCount, nextRetryLockCommitCount) + 256 * delayedCount;
+            key.cooldownEndMillis = nowMillis + 3 * holdMillis;
           }
-          key.isLeased = false;
+          key.isLocked = false;
           promoteWaiters(key);
         });
   }

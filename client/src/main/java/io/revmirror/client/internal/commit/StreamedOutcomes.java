@@ -93,7 +93,7 @@ public final class StreamedOutcomes {
   boolean tryExpectCommit(
       TransactionId transactionId, List<Write> writes, Consumer<Committed> onCommitted) {
     cancelExpectation(transactionId);
-    if (stream == null || !surelyChangesRow(writes)) {
+    if (stream == null || !hasPutOrIncrement(writes)) {
       return false;
     }
     addDemand(new StreamDemand(0, transactionId.sessionId()));
@@ -107,7 +107,7 @@ public final class StreamedOutcomes {
   }
 
   /** A commit that changes nothing is not streamed. */
-  private static boolean surelyChangesRow(List<Write> writes) {
+  private static boolean hasPutOrIncrement(List<Write> writes) {
     for (Write write : writes) {
       if (write instanceof Write.Put || write instanceof Write.Increment) {
         return true;

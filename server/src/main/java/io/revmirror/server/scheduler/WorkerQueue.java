@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Liveness: if one of them outdates the {@link Evaluation}, what it read is locked and it is
  * repeated. Only commits that change the locked rows wait, and only for that repetition.
  */
-final class ExpensiveLane extends Lane<WriteOperation> {
+final class WorkerQueue extends OperationQueue<WriteOperation> {
   private static final long QUANTUM_NANOS = MICROSECONDS.toNanos(500);
 
   /** A repetition is outdated only if it reads further rows, or if its view expires. */
@@ -73,7 +73,7 @@ final class ExpensiveLane extends Lane<WriteOperation> {
   private final Executor worker;
   private @Nullable Run currentRun;
 
-  ExpensiveLane(
+  WorkerQueue(
       OperationScheduler scheduler,
       Committer committer,
       PendingState pending,
@@ -95,7 +95,7 @@ final class ExpensiveLane extends Lane<WriteOperation> {
     if (hasPriority) {
       retries.add(operation);
     } else {
-      queue.addItem(operation.getClientId(), operation, nowNanos);
+      fairQueue.addItem(operation.getClientId(), operation, nowNanos);
     }
   }
 
@@ -114,7 +114,7 @@ final class ExpensiveLane extends Lane<WriteOperation> {
     if (!retries.isEmpty()) {
       return 0;
     }
-    return queue.selectFlow() == null
+    return fairQueue.selectFlow() == null
         ? Long.MAX_VALUE
         : pacer.requestDelayNanos(pending.getPublishedRevision(), environment.nanoTime());
   }
@@ -142,9 +142,9 @@ final class ExpensiveLane extends Lane<WriteOperation> {
   private Run selectNextRun(long nowNanos) {
     WriteOperation retry = retries.poll();
     if (retry != null) {
-      return new Run(queue.getFlow(retry.getClientId(), nowNanos), retry, true, nowNanos);
+      return new Run(fairQueue.getFlow(retry.getClientId(), nowNanos), retry, true, nowNanos);
     }
-    Flow<WriteOperation> flow = requireNonNull(queue.selectFlow());
+    Flow<WriteOperation> flow = requireNonNull(fairQueue.selectFlow());
     return new Run(flow, flow.removeFirst(), false, nowNanos);
   }
 
@@ -209,11 +209,11 @@ final class ExpensiveLane extends Lane<WriteOperation> {
   private void chargeRun(Run run, long costNanos) {
     // A build weighs as much as all clients together, so that it outpaces their inserts.
     boolean isBackfill = run.operation.getClientId() == OperationScheduler.BACKFILL_CLIENT_ID;
-    int weight = isBackfill ? Math.max(1, queue.getFlows().size() - 1) : 1;
+    int weight = isBackfill ? Math.max(1, fairQueue.getFlows().size() - 1) : 1;
     run.flow.deficitNanos -=
         (CostMeter.OPERATION_NANOS + Math.max(costNanos, run.workerNanos)) / weight;
     run.flow.markUsed(environment.nanoTime());
     pacer.chargeExpensiveOperation(pending.getRevision(), costNanos, run.startNanos);
-    queue.resumeFlow(run.flow);
+    fairQueue.resumeFlow(run.flow);
   }
 }

@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A fair queue of operations that refuses those that have waited too long. */
-abstract class Lane<T extends Operation> {
+abstract class OperationQueue<T extends Operation> {
   static final Failure OVERLOADED =
       new Failure(
           ErrorCode.OVERLOADED,
@@ -20,15 +20,15 @@ abstract class Lane<T extends Operation> {
 
   private static final int MAX_REFUSALS_PER_TICK = 4096;
 
-  final FairQueue<T> queue;
+  final FairQueue<T> fairQueue;
 
-  Lane(long quantumNanos) {
-    this.queue = new FairQueue<>(quantumNanos);
+  OperationQueue(long quantumNanos) {
+    this.fairQueue = new FairQueue<>(quantumNanos);
   }
 
   final void refuseOverdueOperations(long nowNanos) {
     List<Operation> overdue = new ArrayList<>();
-    for (Flow<T> flow : queue.getFlows()) {
+    for (Flow<T> flow : fairQueue.getFlows()) {
       while (overdue.size() < MAX_REFUSALS_PER_TICK
           && !flow.isEmpty()
           && flow.getWaitNanos(nowNanos) > MAX_WAIT_NANOS) {
@@ -36,12 +36,12 @@ abstract class Lane<T extends Operation> {
         flow.markUsed(nowNanos);
       }
     }
-    queue.removeIdleFlows(nowNanos);
+    fairQueue.removeIdleFlows(nowNanos);
     overdue.forEach(operation -> operation.refuse(OVERLOADED));
   }
 
   void close(Failure refusal) {
-    for (Flow<T> flow : queue.getFlows()) {
+    for (Flow<T> flow : fairQueue.getFlows()) {
       while (!flow.isEmpty()) {
         flow.removeFirst().refuse(refusal);
       }

@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Retries whose reads overlap without being equal, in simulated steps of a millisecond. */
-class OverlappingLeaseTest {
+class OverlappingRetryLockTest {
   private static final int LATENCY_MILLIS = 2;
   private static final KeyRange ROWS = KeyRange.ofPrefix(Keys.fromString("d/"));
   private static final String VALUE = "{'owner':'acme'}";

@@ -1,4 +1,4 @@
-package io.revmirror.server.lease;
+package io.revmirror.server.retrylock;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -13,7 +13,7 @@ import io.revmirror.protocol.commit.RetryTiming;
  *
  * @param arrivalNanos when the request began to wait
  * @param latencyNanos its client's recent median commit latency
- * @param lastRetryNanos the time from its previous lease until this request, or 0
+ * @param lastRetryNanos the time from its previous retry lock until this request, or 0
  * @param deadlineNanos after this time the client would not retry
  */
 record RetryEstimate(
@@ -24,10 +24,10 @@ record RetryEstimate(
     long deadlineNanos,
     boolean acceptsPendingRevision) {
   /** Covers the scheduling jitter of a healthy client. */
-  static final long MIN_LEASE_NANOS = MILLISECONDS.toNanos(10);
+  static final long MIN_HOLD_NANOS = MILLISECONDS.toNanos(10);
 
   /** A deferred write must be answered well before the client's reply timeout of 4 s. */
-  static final long MAX_LEASE_NANOS = SECONDS.toNanos(2);
+  static final long MAX_HOLD_NANOS = SECONDS.toNanos(2);
 
   static RetryEstimate fromRequest(CommitRequest request, long nowNanos) {
     RetryTiming timing = request.timing();
@@ -47,7 +47,7 @@ record RetryEstimate(
     return Math.max(bodyNanos + latencyNanos, lastRetryNanos);
   }
 
-  long getLeaseNanos() {
-    return Math.clamp(2 * getRetryNanos(), MIN_LEASE_NANOS, MAX_LEASE_NANOS);
+  long getHoldNanos() {
+    return Math.clamp(2 * getRetryNanos(), MIN_HOLD_NANOS, MAX_HOLD_NANOS);
   }
 }

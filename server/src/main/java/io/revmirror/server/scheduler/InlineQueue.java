@@ -10,7 +10,7 @@ import io.revmirror.server.decision.WriteOperation;
 import io.revmirror.server.validation.CostMeter;
 
 /** Runs operations on the core loop, and passes on those that prove expensive or locked. */
-final class CheapLane extends Lane<Operation> {
+final class InlineQueue extends OperationQueue<Operation> {
   private static final long QUANTUM_NANOS = MICROSECONDS.toNanos(50);
 
   /** The cost that all clients together may commit in a round, whatever the pacer's rate. */
@@ -24,7 +24,7 @@ final class CheapLane extends Lane<Operation> {
   private final Pacer pacer;
   private final EventLoop coreLoop;
 
-  CheapLane(
+  InlineQueue(
       OperationScheduler scheduler,
       Committer committer,
       CostMeter meter,
@@ -40,14 +40,14 @@ final class CheapLane extends Lane<Operation> {
 
   /** Executes the next operation, and returns false if none can run. */
   boolean runNextOperation(long nowNanos) {
-    Flow<Operation> flow = queue.selectFlow();
+    Flow<Operation> flow = fairQueue.selectFlow();
     if (flow == null) {
       return false;
     }
     Operation operation = flow.removeFirst();
     long costNanos = executeOperation(operation, /* hasPriority= */ false, nowNanos);
     flow.deficitNanos -= costNanos;
-    long shareNanos = UNPACED_COST_NANOS / Math.max(MIN_CLIENT_COUNT, queue.getFlows().size());
+    long shareNanos = UNPACED_COST_NANOS / Math.max(MIN_CLIENT_COUNT, fairQueue.getFlows().size());
     if (flow.addRoundCost(costNanos, nowNanos) > shareNanos) {
       paceFlow(flow, costNanos, nowNanos);
     } else if (flow.previousRoundCostNanos <= shareNanos
@@ -99,7 +99,7 @@ final class CheapLane extends Lane<Operation> {
       coreLoop.schedule(
           delayNanos,
           () -> {
-            queue.resumeFlow(flow);
+            fairQueue.resumeFlow(flow);
             scheduler.scheduleTask();
           });
     }

@@ -1,4 +1,4 @@
-package io.revmirror.server.lease;
+package io.revmirror.server.retrylock;
 
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.protocol.commit.CommitRequest;
@@ -16,8 +16,8 @@ import java.util.function.Supplier;
 
 /**
  * Selects the ranges that a retry locks: the reads that have changed, and every read that the
- * transaction also changes. Other reads are left out until a lease has failed, or a row that all
- * transactions read would serialize all retries.
+ * transaction also changes. Other reads are left out until a retry lock has failed, or a row that
+ * all transactions read would serialize all retries.
  */
 public final class LockRanges {
   /** Stands for all reads of one large transaction. No index has this space. */
@@ -42,20 +42,20 @@ public final class LockRanges {
         && request.readKeys().size() + request.readRanges().size() > MAX_OPERATION_COUNT;
   }
 
-  /** With {@code heldLease}, {@code request} has conflicted although its lease was current. */
+  /** With {@code heldLock}, {@code request} has conflicted although its retry lock was current. */
   public static NavigableSet<ReadRange> selectRanges(
       CommitRequest request,
       ReadRange changedRead,
       Supplier<ChangeSet> changes,
       ReadValidator validator,
-      boolean heldLease) {
+      boolean heldLock) {
     NavigableSet<ReadRange> ranges = new TreeSet<>(BY_START);
     if (needsAllReads(request)) {
       ranges.add(ALL_READS);
     }
     ranges.add(changedRead);
-    addRanges(request, changedRead, heldLease, ranges);
-    addKeys(request, validator, heldLease, ranges);
+    addRanges(request, changedRead, heldLock, ranges);
+    addKeys(request, validator, heldLock, ranges);
     int readCount = request.readKeys().size() + request.readRanges().size();
     if (readCount > 1 && readCount + request.writes().size() <= MAX_OPERATION_COUNT) {
       addChangedReads(request, changes.get(), ranges);
@@ -66,14 +66,14 @@ public final class LockRanges {
   private static void addRanges(
       CommitRequest request,
       ReadRange changedRead,
-      boolean heldLease,
+      boolean heldLock,
       NavigableSet<ReadRange> ranges) {
     int addedCount = 0;
     for (int index = 0;
         index < request.readRanges().size() && addedCount < MAX_OPERATION_COUNT;
         index++) {
       ReadRange read = request.readRanges().get(index);
-      if (heldLease || isSameQuery(read, changedRead)) {
+      if (heldLock || isSameQuery(read, changedRead)) {
         ranges.add(read);
         addedCount++;
       }
@@ -83,10 +83,10 @@ public final class LockRanges {
   private static void addKeys(
       CommitRequest request,
       ReadValidator validator,
-      boolean heldLease,
+      boolean heldLock,
       NavigableSet<ReadRange> ranges) {
     List<byte[]> keys = request.readKeys();
-    boolean locksAllKeys = heldLease && keys.size() <= MAX_OPERATION_COUNT;
+    boolean locksAllKeys = heldLock && keys.size() <= MAX_OPERATION_COUNT;
     int endIndex = Math.min(keys.size(), MAX_CHECKED_KEY_COUNT);
     int addedCount = 0;
     for (int index = 0; index < endIndex && addedCount < MAX_OPERATION_COUNT; index++) {

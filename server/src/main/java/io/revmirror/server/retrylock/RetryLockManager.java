@@ -1,4 +1,4 @@
-package io.revmirror.server.lease;
+package io.revmirror.server.retrylock;
 
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.Keys;
@@ -36,17 +36,19 @@ import org.jspecify.annotations.Nullable;
  * order requests alike, so there is no deadlock. A lock on one range alone would be wasted whenever
  * a second one is busy.
  *
- * <p>The holder is sent the withheld conflict reply with a lease. Until the retry arrives or the
- * lease expires, other commits that would change what the holder read are deferred. They run before
- * the next turn, so neither side starves. The {@link SlowHolderPolicy} limits long leases. Leases
- * affect only the order of validation, never its result.
+ * <p>The holder is sent the withheld conflict reply with a token, which grants it a <em>retry
+ * lock</em> on those ranges. Until the retry arrives or the retry lock expires, other commits that
+ * would change what the holder read are deferred. They run before the next turn, so neither side
+ * starves. The {@link SlowHolderPolicy} limits long retry locks. Retry locks affect only the order
+ * of validation, never its result.
  *
  * <p>Locks on overlapping ranges do not exclude each other, and a commit normally waits for one
- * lease at most. So the next lease of a holder that has conflicted anyway is <em>escalated</em>: it
- * also defers other holders, which keep their locks meanwhile, and commits that have waited once.
- * Beyond that it defers every commit with a later deadline, so the oldest escalated retry commits.
+ * retry lock at most. So the next retry lock of a holder that has conflicted anyway is
+ * <em>escalated</em>: it also defers other holders, which keep their locks meanwhile, and commits
+ * that have waited once. Beyond that it defers every commit with a later deadline, so the oldest
+ * escalated retry commits.
  */
-public final class LeaseManager {
+public final class RetryLockManager {
   private static final int MAX_WAITER_COUNT = 1 << 16;
   private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -56,10 +58,10 @@ public final class LeaseManager {
   /** The waiters that hold no lock yet. */
   private final Set<LockWaiter> waiters = new LinkedHashSet<>();
 
-  /** The holders whose lease has ended and whose locks are about to be released, by token. */
+  /** The holders whose retry lock has ended and whose ranges are about to be released, by token. */
   private final Map<Long, LockRequest> endedHolders = new HashMap<>();
 
-  private final LeaseTable leases;
+  private final GrantTable grants;
   private final PendingState pending;
   private final Batcher batcher;
   private final Environment environment;
@@ -71,7 +73,7 @@ public final class LeaseManager {
   /**
    * Creates a scheduler whose {@code priorityQueue} runs operations in order, before new requests.
    */
-  public LeaseManager(
+  public RetryLockManager(
       PendingState pending,
       Batcher batcher,
       Environment environment,
@@ -81,28 +83,28 @@ public final class LeaseManager {
     this.batcher = batcher;
     this.environment = environment;
     this.coreLoop = coreLoop;
-    this.leases = new LeaseTable(coreLoop, this::endLease);
+    this.grants = new GrantTable(coreLoop, this::endRetryLock);
     this.priorityQueue = priorityQueue;
     this.startNanos = environment.nanoTime();
   }
 
   /**
    * Replies to a conflict once it has locked {@code reads}, or at once with OVERLOADED. With {@code
-   * heldLease}, {@code request} has conflicted although its lease was current.
+   * heldLock}, {@code request} has conflicted although its retry lock was current.
    */
   public void scheduleRetry(
       CommitRequest request,
       NavigableSet<ReadRange> reads,
       @Nullable SortedReads allReads,
       RecentChange change,
-      boolean heldLease,
+      boolean heldLock,
       ReplyReceiver receiver) {
-    NavigableSet<ReadRange> ranges = heldLease ? reads : locks.alignRanges(reads);
+    NavigableSet<ReadRange> ranges = heldLock ? reads : locks.alignRanges(reads);
     RetryEstimate estimate = RetryEstimate.fromRequest(request, getElapsedNanos());
     LockQueue slowQueue = policy.hasSlowBody(estimate) ? locks.findSlowRangeQueue(ranges) : null;
     LockQueue queue = slowQueue != null ? slowQueue : locks.openLongestQueue(ranges);
     boolean hasWaitedBefore = request.grantToken() != Conflict.NO_GRANT;
-    if (waiters.size() + leases.getSize() >= MAX_WAITER_COUNT
+    if (waiters.size() + grants.getSize() >= MAX_WAITER_COUNT
         || (queue.isFull() && !hasWaitedBefore)) {
       locks.removeIfIdle(queue);
       receiver.accept(createOverloadFailure(change));
@@ -115,7 +117,7 @@ public final class LeaseManager {
             ranges,
             allReads,
             change,
-            heldLease,
+            heldLock,
             receiver,
             queue);
     waiters.add(waiter);
@@ -129,27 +131,28 @@ public final class LeaseManager {
   }
 
   /** Replies to a conflict as soon as {@code change} has committed. */
-  public void replyWithoutLease(RecentChange change, ReplyReceiver receiver) {
+  public void replyWithoutRetryLock(RecentChange change, ReplyReceiver receiver) {
     Conflict reply = createConflict(change, change.revision(), Conflict.NO_GRANT);
     batcher.awaitRevision(change.revision(), new DeferredReply(receiver, reply, false));
   }
 
   /**
-   * Returns true once for a current lease, whose retry must not wait behind new requests. The lease
-   * then lasts until it is redeemed.
+   * Returns true once for a current retry lock, whose retry must not wait behind new requests. The
+   * retry lock then lasts until it is redeemed.
    */
   public boolean tryExpediteRetry(CommitRequest request) {
-    return request.grantToken() != Conflict.NO_GRANT && leases.cancelExpiry(request.grantToken());
+    return request.grantToken() != Conflict.NO_GRANT && grants.cancelExpiry(request.grantToken());
   }
 
-  /** Ends the lease that {@code request} is the retry of, if it has a current one. */
-  public LockHistory redeemLease(CommitRequest request) {
+  /** Ends the retry lock that {@code request} is the retry of, if it has a current one. */
+  public LockHistory endLockOfRetry(CommitRequest request) {
     return new LockHistory(
-        request.grantToken() != Conflict.NO_GRANT && endLease(request.grantToken()));
+        request.grantToken() != Conflict.NO_GRANT && endRetryLock(request.grantToken()));
   }
 
   /**
-   * Returns true if {@code changes} would waste a lease. {@code write} then runs when that ends.
+   * Returns true if {@code changes} would waste a retry lock. {@code write} then runs when that
+   * ends.
    */
   public boolean tryDeferWrite(
       CommitRequest request, ChangeSet changes, Operation write, LockHistory history) {
@@ -187,7 +190,7 @@ public final class LeaseManager {
   /** Refuses every waiting transaction and deferred write. */
   public void close(Failure refusal) {
     isClosed = true;
-    leases.clear();
+    grants.clear();
     for (LockWaiter waiter : List.copyOf(waiters)) {
       endWait(waiter);
       waiter.receiver.accept(refusal);
@@ -204,11 +207,11 @@ public final class LeaseManager {
         waiter = queue.pollPromotableWaiter()) {
       LockQueue cooling = policy.isSlow(waiter.estimate) ? locks.findCoolingQueue(waiter) : null;
       if (!policy.tryAdmitWaiter(waiter, getElapsedNanos())) {
-        denyLease(waiter, /* isOverloaded= */ false);
+        denyRetryLock(waiter, /* isOverloaded= */ false);
       } else if (cooling == null) {
         requestLocks(waiter, revision);
       } else if (!cooling.tryParkWaiter(waiter)) {
-        denyLease(waiter, /* isOverloaded= */ true);
+        denyRetryLock(waiter, /* isOverloaded= */ true);
       }
     }
     locks.removeIfIdle(queue);
@@ -216,17 +219,17 @@ public final class LeaseManager {
 
   private void onWaitTimeout(LockWaiter waiter) {
     if (waiter.queue.removeWaiter(waiter)) {
-      denyLease(waiter, waiter.queue.isOverloaded());
+      denyRetryLock(waiter, waiter.queue.isOverloaded());
       locks.removeIfIdle(waiter.queue);
     }
   }
 
-  private void denyLease(LockWaiter waiter, boolean isOverloaded) {
+  private void denyRetryLock(LockWaiter waiter, boolean isOverloaded) {
     endWait(waiter);
     if (isOverloaded) {
       waiter.receiver.accept(createOverloadFailure(waiter.change));
     } else {
-      replyWithoutLease(waiter.change, waiter.receiver);
+      replyWithoutRetryLock(waiter.change, waiter.receiver);
     }
   }
 
@@ -237,7 +240,7 @@ public final class LeaseManager {
 
   private void requestLocks(LockWaiter waiter, long revision) {
     if (!policy.tryAddHolder(waiter, getElapsedNanos())) {
-      denyLease(waiter, /* isOverloaded= */ false);
+      denyRetryLock(waiter, /* isOverloaded= */ false);
       return;
     }
     waiter.queue.beginPromotion(getElapsedNanos());
@@ -259,35 +262,36 @@ public final class LeaseManager {
     Iterator<ReadRange> ranges = waiter.ranges.iterator();
     lockRequest.queues().forEach(queue -> locks.acquireLock(queue, ranges.next().range()));
     if (waiter.estimate.acceptsPendingRevision() || batcher.isApplied(revision)) {
-      grantLease(lockRequest, revision);
+      grantRetryLock(lockRequest, revision);
       return;
     }
 
     batcher.awaitRevision(
-        revision, BatchWaiter.of(() -> grantLease(lockRequest, revision), waiter.receiver));
+        revision, BatchWaiter.of(() -> grantRetryLock(lockRequest, revision), waiter.receiver));
   }
 
-  private void grantLease(LockRequest lockRequest, long revision) {
+  private void grantRetryLock(LockRequest lockRequest, long revision) {
     LockWaiter waiter = lockRequest.waiter();
-    long token = leases.addLease(lockRequest, getElapsedNanos());
+    long token = grants.addGrant(lockRequest, getElapsedNanos());
     waiter.receiver.accept(createConflict(waiter.change, revision, token));
     batcher.awaitRevision(
         revision,
         BatchWaiter.of(
-            () -> leases.startExpiry(token, waiter.estimate, getElapsedNanos()), _ -> {}));
+            () -> grants.startExpiry(token, waiter.estimate, getElapsedNanos()), _ -> {}));
   }
 
-  private boolean endLease(long token) {
-    LockRequest holder = leases.removeLease(token);
+  private boolean endRetryLock(long token) {
+    LockRequest holder = grants.removeGrant(token);
     if (holder == null) {
       return false;
     }
     policy.removeHolder(holder.waiter());
     RetryEstimate estimate = holder.waiter().estimate;
-    long endNanos = Math.min(getElapsedNanos(), token + estimate.getLeaseNanos());
+    long endNanos = Math.min(getElapsedNanos(), token + estimate.getHoldNanos());
     for (LockQueue queue : holder.queues()) {
-      if (endNanos - token > RetryEstimate.MIN_LEASE_NANOS) {
-        long cooldownNanos = policy.chargeLease(estimate, token, endNanos, queue.listContenders());
+      if (endNanos - token > RetryEstimate.MIN_HOLD_NANOS) {
+        long cooldownNanos =
+            policy.chargeHoldTime(estimate, token, endNanos, queue.listContenders());
         startCooldown(queue, cooldownNanos);
         SpaceKey position = queue.deferredPosition;
         if (cooldownNanos > 0 && position != null) {

@@ -1,4 +1,4 @@
-package io.revmirror.server.lease;
+package io.revmirror.server.retrylock;
 
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The retries that contend for one key or range. Waiters are promoted one at a time, in arrival
  * order. The lock is granted in the order of the requests, which promoted waiters of any queue
- * make. After a lease that delayed others, the queue <em>cools down</em>: slow waiters are parked
- * until that ends.
+ * make. After a retry lock that delayed others, the queue <em>cools down</em>: slow waiters are
+ * parked until that ends.
  */
 final class LockQueue {
   /** A burst of this size is admitted before its wait can be estimated. */
@@ -59,7 +59,7 @@ final class LockQueue {
   /** What the lock's holder read, or null while the lock is free. */
   private @Nullable KeyRange lockedRange;
 
-  /** Whether the lock's holder has yet to end its lease, so that writes can wait for that. */
+  /** Whether the lock's holder has yet to end its retry lock, so that writes can wait for that. */
   private boolean acceptsDeferredWrites;
 
   LockQueue(SpaceKey start, @Nullable SpaceKey end) {
@@ -113,7 +113,7 @@ final class LockQueue {
     return !cooldownsNanos.isEmpty();
   }
 
-  /** A retry is not parked for the cooldown of a much longer lease. */
+  /** A retry is not parked for the cooldown of a much longer retry lock. */
   boolean hasCooldownFor(RetryEstimate estimate) {
     return isCoolingDown()
         && Collections.min(cooldownsNanos) < MAX_COOLDOWN_TO_RETRY_RATIO * estimate.getRetryNanos();
@@ -193,10 +193,10 @@ final class LockQueue {
     return reads == null ? null : reads.rangesBySpace().get(Keys.ROW_SPACE);
   }
 
-  /** Returns whether the holder's lease is current, and cannot last {@code maxWaitNanos}. */
+  /** Returns whether the holder's retry lock is current, and cannot last {@code maxWaitNanos}. */
   boolean canDeferWrite(long maxWaitNanos) {
     return acceptsDeferredWrites
-        && lockRequests.element().waiter().estimate.getLeaseNanos() < maxWaitNanos;
+        && lockRequests.element().waiter().estimate.getHoldNanos() < maxWaitNanos;
   }
 
   void deferWrite(Operation write, RetryEstimate estimate) {

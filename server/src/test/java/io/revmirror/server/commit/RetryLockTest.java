@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class RetryLeaseTest {
+class RetryLockTest {
   private final TestLeader leader = new TestLeader(TestLeader.CONFIG);
   private final TestSession session = new TestSession(leader);
   private final IndexDefinition byOwner =
@@ -76,7 +76,7 @@ class RetryLeaseTest {
   }
 
   @Test
-  void retriesThatWereLateOnceAllGetAnotherLease() {
+  void retriesThatWereLateOnceAllGetAnotherRetryLock() {
     for (int stallIndex = 0; stallIndex < 3; stallIndex++) {
       var lateRetry = submitSlowRetry(submitConflicts(1).getFirst());
 
@@ -117,7 +117,7 @@ class RetryLeaseTest {
   }
 
   @Test
-  void leaseOfAMirrorIsSentAtOnceAndExpiresOnlyAfterItsRevisionHasCommitted() {
+  void retryLockOfAMirrorIsSentAtOnceAndExpiresOnlyAfterItsRevisionHasCommitted() {
     var reader = addDevice(session.beginTransaction().readEntry(byOwner, "acme"));
     var change = addDevice(session.beginTransaction()).submit();
     var conflict = reader.reportTiming(new RetryTiming(0, 0, 9000, true)).submit();
@@ -207,7 +207,7 @@ class RetryLeaseTest {
 
   @ParameterizedTest
   @ValueSource(ints = {100, 5000})
-  void secondLeaseOfALargeTransactionCoversAllItsReads(int readCount) {
+  void secondRetryLockOfALargeTransactionCoversAllItsReads(int readCount) {
     Conflict conflict = new Conflict(0, new byte[0], 0, Conflict.NO_GRANT);
     for (int index = 0; index < 2; index++) {
       TestTransaction attempt = readRows(readCount).useGrant(conflict);

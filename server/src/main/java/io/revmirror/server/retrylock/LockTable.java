@@ -1,4 +1,4 @@
-package io.revmirror.server.lease;
+package io.revmirror.server.retrylock;
 
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.protocol.Failure;
@@ -34,8 +34,9 @@ final class LockTable {
   private final Map<SpaceKey, LockQueue> rangeQueuesByEnd = new HashMap<>();
 
   /**
-   * Queues without a lock, at positions where a range lease has delayed a write. Slow bodies whose
-   * ranges contain such a position wait there, so they share a cooldown whatever their bounds are.
+   * Queues without a lock, at positions where a range retry lock has delayed a write. Slow bodies
+   * whose ranges contain such a position wait there, so they share a cooldown whatever their bounds
+   * are.
    */
   private final TreeMap<SpaceKey, LockQueue> slowRangeQueues = new TreeMap<>();
 

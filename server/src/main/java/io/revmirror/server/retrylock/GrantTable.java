@@ -1,4 +1,4 @@
-package io.revmirror.server.lease;
+package io.revmirror.server.retrylock;
 
 import io.revmirror.protocol.runtime.Cancellable;
 import io.revmirror.protocol.runtime.EventLoop;
@@ -8,18 +8,18 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The current leases of a {@link LeaseManager}, with their expiry timers. A token is the time at
- * which it was issued, so that even a late retry tells how long it took.
+ * The current retry locks of a {@link RetryLockManager}, with their expiry timers. A token is the
+ * time at which it was issued, so that even a late retry tells how long it took.
  */
-final class LeaseTable {
+final class GrantTable {
   private final Map<Long, LockRequest> holdersByToken = new HashMap<>();
   private final Map<Long, Cancellable> expiriesByToken = new HashMap<>();
   private final EventLoop coreLoop;
   private final LongConsumer onExpired;
   private long lastToken;
 
-  /** Creates a table that passes the token of each expired lease to {@code onExpired}. */
-  LeaseTable(EventLoop coreLoop, LongConsumer onExpired) {
+  /** Creates a table that passes the token of each expired retry lock to {@code onExpired}. */
+  GrantTable(EventLoop coreLoop, LongConsumer onExpired) {
     this.coreLoop = coreLoop;
     this.onExpired = onExpired;
   }
@@ -29,10 +29,10 @@ final class LeaseTable {
   }
 
   /**
-   * Adds a lease for {@code holder} and returns its token. It does not expire before {@link
+   * Adds a retry lock for {@code holder} and returns its token. It does not expire before {@link
    * #startExpiry}.
    */
-  long addLease(LockRequest holder, long elapsedNanos) {
+  long addGrant(LockRequest holder, long elapsedNanos) {
     long token = Math.max(lastToken + 1, elapsedNanos);
     lastToken = token;
     expiriesByToken.put(token, () -> {});
@@ -40,16 +40,15 @@ final class LeaseTable {
     return token;
   }
 
-  /** Starts the timer of a lease, unless its retry has already arrived. */
+  /** Starts the timer of a retry lock, unless its retry has already arrived. */
   void startExpiry(long token, RetryEstimate estimate, long elapsedNanos) {
     long usableNanos = estimate.deadlineNanos() - elapsedNanos + estimate.getRetryNanos();
-    long leaseNanos =
-        Math.clamp(usableNanos, RetryEstimate.MIN_LEASE_NANOS, estimate.getLeaseNanos());
+    long holdNanos = Math.clamp(usableNanos, RetryEstimate.MIN_HOLD_NANOS, estimate.getHoldNanos());
     expiriesByToken.computeIfPresent(
-        token, (_, _) -> coreLoop.schedule(leaseNanos, () -> onExpired.accept(token)));
+        token, (_, _) -> coreLoop.schedule(holdNanos, () -> onExpired.accept(token)));
   }
 
-  /** Makes the lease last until it is removed. Returns false if it has no expiry timer. */
+  /** Makes the retry lock last until it is removed. Returns false if it has no expiry timer. */
   boolean cancelExpiry(long token) {
     Cancellable expiry = expiriesByToken.remove(token);
     if (expiry != null) {
@@ -58,8 +57,8 @@ final class LeaseTable {
     return expiry != null;
   }
 
-  /** Removes the lease and returns its holder, or null if {@code token} is not current. */
-  @Nullable LockRequest removeLease(long token) {
+  /** Removes the retry lock and returns its holder, or null if {@code token} is not current. */
+  @Nullable LockRequest removeGrant(long token) {
     cancelExpiry(token);
     return holdersByToken.remove(token);
   }

@@ -1,4 +1,4 @@
-package io.revmirror.server.lease;
+package io.revmirror.server.retrylock;
 
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexKeyBuilder;

@@ -1,4 +1,4 @@
-package io.revmirror.server.lease;
+package io.revmirror.server.retrylock;
 
 import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.protocol.runtime.Cancellable;
@@ -21,7 +21,7 @@ final class LockWaiter {
   /** The change that it conflicted with. */
   final RecentChange change;
 
-  /** Whether it has conflicted although its last lease was current. */
+  /** Whether it has conflicted although its last retry lock was current. */
   final boolean isEscalated;
 
   final ReplyReceiver receiver;
