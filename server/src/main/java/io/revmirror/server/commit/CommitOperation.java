@@ -66,7 +66,7 @@ final class CommitOperation implements WriteOperation {
   private final ReplyReceiver receiver;
   private final long estimatedNanos;
 
-  private CommitState state = CommitState.QUEUED;
+  private CommitState state = new CommitState.Queued();
 
   /** Null until the first validation, which ends the request's retry lock. */
   private @Nullable LockHistory lockHistory;
@@ -114,7 +114,7 @@ final class CommitOperation implements WriteOperation {
   @Override
   public Function<PendingState, ChangeSet> beginEvaluation(boolean isOnWorker) {
     if (!isOnWorker) {
-      state = state.transitionTo(CommitState.INLINE);
+      state = state.transitionTo(new CommitState.Inline());
       return this::evaluateInline;
     }
     ReadScan readScan = context.readValidator.createScan(request);
@@ -187,7 +187,7 @@ final class CommitOperation implements WriteOperation {
       case Decision.Refused(RuntimeException cause) -> refuse(requireCommitFailure(cause));
       case Decision.Answered _ -> {}
       case Decision.Postponed reason -> {
-        state = state.transitionTo(CommitState.QUEUED);
+        state = state.transitionTo(new CommitState.Queued());
         if (reason == Decision.Postponed.RETRY_LOCK) {
           receiver.onDeferred();
         }

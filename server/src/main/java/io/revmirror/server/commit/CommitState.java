@@ -19,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  * {@code Answered} is final, so a request gets one reply and commits at most once.
  */
 sealed interface CommitState {
-  CommitState QUEUED = new Queued();
-  CommitState INLINE = new Inline();
 
   /** It waits in the scheduler, or for a lock. */
   record Queued() implements CommitState {}

@@ -8,6 +8,8 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class CommitStateTest {
+  private static final CommitState QUEUED = new CommitState.Queued();
+  private static final CommitState INLINE = new CommitState.Inline();
   private static final CommitState ON_WORKER = new CommitState.OnWorker(null);
   private static final CommitState ANSWERED = new CommitState.Answered(0);
 
@@ -15,12 +17,12 @@ class CommitStateTest {
   void allowsExactlyTheDocumentedTransitions() {
     Map<CommitState, List<CommitState>> successors =
         Map.of(
-            CommitState.QUEUED,
-            List.of(CommitState.INLINE, ON_WORKER, ANSWERED),
-            CommitState.INLINE,
-            List.of(CommitState.QUEUED, ANSWERED),
+            QUEUED,
+            List.of(INLINE, ON_WORKER, ANSWERED),
+            INLINE,
+            List.of(QUEUED, ANSWERED),
             ON_WORKER,
-            List.of(ON_WORKER, CommitState.QUEUED, ANSWERED),
+            List.of(ON_WORKER, QUEUED, ANSWERED),
             ANSWERED,
             List.of());
 
