@@ -31,9 +31,10 @@ public final class ScriptedCluster implements AutoCloseable {
   public final ClientContext context;
   public final ClusterConnections connections;
 
+  private final SimulatedNetwork network = new SimulatedNetwork(scheduler, MILLISECONDS.toNanos(1));
+
   /** The client is configured with the endpoints of nodes 1 to {@code endpointCount}. */
   public ScriptedCluster(int endpointCount) {
-    SimulatedNetwork network = new SimulatedNetwork(scheduler, MILLISECONDS.toNanos(1));
     List<Member> members =
         IntStream.rangeClosed(1, 3)
             .mapToObj(id -> new Member(id, new Endpoint("store" + id, 7400), true))
@@ -73,6 +74,18 @@ public final class ScriptedCluster implements AutoCloseable {
 
   public ScriptedNode getNode(int nodeId) {
     return nodes.get(nodeId - 1);
+  }
+
+  /**
+   * Makes the name of endpoint {@code endpointId} resolve to a new machine, which answers with
+   * {@code welcome}. The former machine keeps running.
+   */
+  public void reassignEndpoint(int endpointId, Welcome welcome) {
+    Endpoint endpoint = getNode(endpointId).getEndpoint();
+    Machine machine = new Machine(endpoint.host(), scheduler, network);
+    nodes.set(
+        endpointId - 1,
+        new ScriptedNode(new Member(welcome.nodeId(), endpoint, true), machine, welcome));
   }
 
   public void announceLeader(long term, int leaderId) {

@@ -355,7 +355,7 @@ public final class ClusterConnections {
       onLinkChanged();
     }
     publishProblem();
-    streamLinks().toList().forEach(NodeLink::checkLiveness);
+    streamLinks().toList().forEach(link -> link.checkLiveness(clusterId));
     streamLinks().forEach(NodeLink::dialIfDue);
     if (++tickCount % KEEPALIVE_INTERVAL_TICKS == 0) {
       // A node that lost power has left a half-open connection, which only a write reveals.

@@ -40,10 +40,15 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A silent connection is replaced in the same way, and the link is down if that dial fails.
  * Silence does not close it, because a node that was only paused still holds its views.
+ *
+ * <p>While the endpoint leads to the wrong node, it is dialed again at growing intervals, because
+ * its name may have resolved to a former address.
  */
 public final class NodeLink implements RpcListener {
   private static final long HANDSHAKE_TIMEOUT_NANOS = SECONDS.toNanos(3);
   private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(400);
+
+  private static final long MAX_REDIAL_INTERVAL_NANOS = SECONDS.toNanos(10);
 
   /** How long this link may lack a topology that another connection has delivered. */
   private static final long MAX_TOPOLOGY_LAG_NANOS = MILLISECONDS.toNanos(250);
@@ -83,6 +88,11 @@ public final class NodeLink implements RpcListener {
   private int nodeId;
   private boolean wasAdvertised;
   private boolean isDialing;
+  private long connectedNanos;
+
+  /** Whether the endpoint led to another cluster or member than it should. */
+  private boolean isMisdirected;
+
   private boolean isClosed;
   private boolean hasLoggedDenial;
   private long backoffNanos;
@@ -188,6 +198,8 @@ public final class NodeLink implements RpcListener {
       connection = null;
       silenceDetector = null;
       isUnresponsive = false;
+      nextDialNanos = isMisdirected ? context.getNanoTime() : nextDialNanos;
+      isMisdirected = false;
       changeHandler.run();
     }
   }
@@ -261,11 +273,17 @@ public final class NodeLink implements RpcListener {
 
   /**
    * Counts one tick, and sends a heartbeat on an idle connection. Any reply shows that it works.
+   *
+   * @param expectedClusterId null while the client is not bound
    */
-  void checkLiveness() {
+  void checkLiveness(@Nullable UUID expectedClusterId) {
     if (silenceDetector == null) {
       return;
     }
+    isMisdirected =
+        !getConnection().getWelcome().clusterId().equals(expectedClusterId)
+            || topology.members().stream()
+                .anyMatch(member -> member.endpoint().equals(endpoint) && member.id() != nodeId);
     silenceDetector.countTick();
     if (silenceDetector.isHeartbeatDue()) {
       var _ = getConnection().call(new DelayProbe(), HANDSHAKE_TIMEOUT_NANOS);
@@ -300,6 +318,10 @@ public final class NodeLink implements RpcListener {
   }
 
   private boolean needsNewConnection() {
+    return isMisdirected || isConnectionUnusable();
+  }
+
+  private boolean isConnectionUnusable() {
     return connection == null
         || isSilent()
         || topologyDeadlineNanos.stream().anyMatch(context::hasPassed)
@@ -321,6 +343,11 @@ public final class NodeLink implements RpcListener {
       opened.close();
       return;
     }
+    if (!isConnectionUnusable() && isSameNode(opened)) {
+      opened.close();
+      postponeRedial();
+      return;
+    }
     if (silenceDetector != null && silenceDetector.tryStartGracePeriod()) {
       // A node that resumes from a pause answers a handshake before the earlier heartbeat.
       opened.close();
@@ -335,6 +362,8 @@ public final class NodeLink implements RpcListener {
       }
     }
     connection = opened;
+    connectedNanos = context.getNanoTime();
+    isMisdirected = false;
     silenceDetector = new SilenceDetector(opened);
     dialedCertificate = certificate;
     revokedNames = List.of();
@@ -342,6 +371,20 @@ public final class NodeLink implements RpcListener {
     nodeId = opened.getWelcome().nodeId();
     setTopology(opened.getWelcome().topology());
     markResponsive();
+  }
+
+  private boolean isSameNode(RpcConnection opened) {
+    return opened.getWelcome().nodeId() == nodeId
+        && opened.getWelcome().clusterId().equals(getClusterId());
+  }
+
+  /** A name usually gets its new address soon, but a wrong endpoint stays wrong. */
+  private void postponeRedial() {
+    long nowNanos = context.getNanoTime();
+    nextDialNanos =
+        nowNanos
+            + Math.clamp(
+                (nowNanos - connectedNanos) / 4, MAX_BACKOFF_NANOS, MAX_REDIAL_INTERVAL_NANOS);
   }
 
   private void setTopology(Topology reported) {
@@ -363,7 +406,10 @@ public final class NodeLink implements RpcListener {
   private void onDialFailed(RpcException failure) {
     context.checkLoopThread();
     isDialing = false;
-    if (!needsNewConnection()) {
+    if (!isConnectionUnusable()) {
+      if (isMisdirected) {
+        postponeRedial();
+      }
       return;
     }
     isUnresponsive |= isSilent();

@@ -1,5 +1,8 @@
 package io.revmirror.client.internal.cluster;
 
+import io.revmirror.testkit.Machine;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.revmirror.client.internal.ScriptedCluster.CLUSTER_ID;
 import static io.revmirror.client.internal.ScriptedCluster.OTHER_CLUSTER_ID;
 import static io.revmirror.client.internal.ScriptedCluster.RESTORED_CLUSTER_ID;
@@ -201,6 +204,27 @@ class ClusterConnectionsTest {
 
     assertThat(connections.getClusterId()).isEqualTo(CLUSTER_ID);
     assertThat(connections.getProblem()).contains("the store was replaced");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void returnsToItsNodeAfterAnotherHasAnsweredAtTheFormerAddress(boolean isOtherCluster) {
+    Topology topology = connections.getLeader().getTopology();
+    Machine formerMachine = cluster.getNode(1).getMachine();
+    cluster.reassignEndpoint(
+        1,
+        isOtherCluster
+            ? new Welcome(OTHER_CLUSTER_ID, 1, topology)
+            : new Welcome(CLUSTER_ID, 2, topology));
+    formerMachine.killProcess();
+    cluster.scheduler.runForMillis(60_000);
+    assertThat(connections.getLeader()).isNull();
+    assertThat(cluster.getNode(1).getRequests(Hello.class)).hasSizeBetween(2, 30);
+
+    cluster.reassignEndpoint(1, new Welcome(CLUSTER_ID, 1, topology));
+    cluster.scheduler.runForMillis(11_000);
+
+    assertThat(getLeaderId()).isEqualTo(1);
   }
 
   @Test
