@@ -117,6 +117,6 @@ public abstract sealed class ClientBuilder<B extends ClientBuilder<B>>
         commitTimeoutNanos,
         readTimeoutNanos,
         executor,
-        revisionFloor::getClusterFloor);
+        revisionFloor);
   }
 }

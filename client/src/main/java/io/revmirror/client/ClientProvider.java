@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +26,7 @@ public interface ClientProvider {
       long commitTimeoutNanos,
       long readTimeoutNanos,
       @Nullable Executor executor,
-      Function<UUID, ClusterFloor> revisionFloors) {}
+      RevisionFloor revisionFloor) {}
 
   StoreClient startStoreClient(Settings settings);
 

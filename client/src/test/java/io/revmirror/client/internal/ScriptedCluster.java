@@ -3,14 +3,15 @@ package io.revmirror.client.internal;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.revmirror.client.ClusterFloor;
 import io.revmirror.client.internal.cluster.ClusterConnections;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.cluster.ClusterHistory;
 import io.revmirror.protocol.cluster.ClusterSelector;
 import io.revmirror.protocol.cluster.Member;
 import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.cluster.Welcome;
+import io.revmirror.protocol.read.SkippedRange;
 import io.revmirror.testkit.Machine;
 import io.revmirror.testkit.Scheduler;
 import io.revmirror.testkit.SimulatedNetwork;
@@ -24,7 +25,7 @@ import java.util.stream.IntStream;
 public final class ScriptedCluster implements AutoCloseable {
   public static final UUID CLUSTER_ID = new UUID(0, 1);
   public static final UUID OTHER_CLUSTER_ID = new UUID(0, 2);
-  public static final UUID RESTORED_CLUSTER_ID = new UUID(Topology.RESTORED_ID_VERSION << 12, 3);
+  public static final long RECOVERED_REVISION = 1000;
 
   public final Scheduler scheduler = new Scheduler(1, Scheduler.TaskDelays.NEGLIGIBLE);
   public final List<ScriptedNode> nodes = new ArrayList<>();
@@ -56,7 +57,7 @@ public final class ScriptedCluster implements AutoCloseable {
             SECONDS.toNanos(10),
             SECONDS.toNanos(3),
             process.createWorkerPool("application", 1),
-            _ -> new ClusterFloor());
+            new ProcessHistory());
     context = new ClientContext(config, process, /* ownsEnvironment= */ false);
     connections = new ClusterConnections(context);
   }
@@ -91,6 +92,22 @@ public final class ScriptedCluster implements AutoCloseable {
   public void announceLeader(long term, int leaderId) {
     nodes.forEach(node -> node.announceLeader(term, leaderId));
     runTwoTicks();
+  }
+
+  /** Makes the process see {@code revision}, as the reply to a commit does. */
+  public void recordSeenRevision(long revision) {
+    if (!connections.tryRecordRevision(connections.getLeader(), revision)) {
+      throw new AssertionError("revision " + revision + " was refused");
+    }
+    connections.raiseMinReadRevision(revision);
+  }
+
+  /** Restarts {@code node} in {@link #OTHER_CLUSTER_ID}, as a recovery of its batches does. */
+  public void recoverNode(ScriptedNode node) {
+    SkippedRange range = new SkippedRange(node.getState().revision(), RECOVERED_REVISION);
+    node.restartInCluster(OTHER_CLUSTER_ID);
+    node.announceHistory(ClusterHistory.EMPTY.createSuccessor(CLUSTER_ID, range));
+    node.commitRowAt(RECOVERED_REVISION);
   }
 
   public void commitRow() {

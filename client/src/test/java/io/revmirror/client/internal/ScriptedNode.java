@@ -9,6 +9,7 @@ import io.revmirror.engine.model.TransactionId;
 import io.revmirror.engine.store.OffHeapEngine;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.cluster.ClusterHistory;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.cluster.Member;
 import io.revmirror.protocol.cluster.Topology;
@@ -82,7 +83,7 @@ public final class ScriptedNode implements ConnectionHandler {
   }
 
   public void restartInCluster(UUID clusterId) {
-    welcome = new Welcome(clusterId, member.id(), welcome.topology());
+    welcome = new Welcome(clusterId, member.id(), welcome.topology(), welcome.history());
     machine.killProcess();
     streams.clear();
     SimulatedProcess process = machine.startProcess();
@@ -91,8 +92,13 @@ public final class ScriptedNode implements ConnectionHandler {
 
   public void announceLeader(long term, int leaderId) {
     Topology topology = new Topology(term, leaderId, welcome.topology().members());
-    welcome = new Welcome(welcome.clusterId(), member.id(), topology);
+    welcome = new Welcome(welcome.clusterId(), member.id(), topology, welcome.history());
     pushMessage(topology);
+  }
+
+  public void announceHistory(ClusterHistory history) {
+    welcome = new Welcome(welcome.clusterId(), member.id(), welcome.topology(), history);
+    pushMessage(history);
   }
 
   /** Pushes {@code message} on every connection that is not half-open. */
@@ -128,7 +134,7 @@ public final class ScriptedNode implements ConnectionHandler {
     commitRowAt(state.revision() + 1);
   }
 
-  /** Skips the revisions before {@code revision}, as after a vouch. */
+  /** Skips the revisions before {@code revision}, as after a recovery. */
   public void commitRowAt(long revision) {
     ChangeBatchBuilder builder = new ChangeBatchBuilder(state.revision(), state.historyHash());
     ChangeBatch batch =

@@ -72,7 +72,7 @@ public record SkippedRange(long afterRevision, long beforeRevision, Tail tail) {
 
   /**
    * Returns whether {@code revision} precedes a restore whose backup lacks it. A request that names
-   * it is refused, but a process that has only seen it follows the restore.
+   * it is refused.
    */
   public static boolean isOmitted(long revision, List<SkippedRange> ranges) {
     return containsRevision(revision, ranges, /* isRestored= */ true);
@@ -91,12 +91,15 @@ public record SkippedRange(long afterRevision, long beforeRevision, Tail tail) {
     return false;
   }
 
-  /** Returns whether the commit that had {@code revision} in {@code term} may be lost. */
-  public static boolean isLost(long revision, long term, List<SkippedRange> ranges) {
-    Tail tail = findTail(revision, ranges);
-    return tail == null
-        ? isLost(revision, ranges)
-        : term > tail.lastLogTerm && term < tail.vouchTerm;
+  /** Returns why {@code revision} is refused as a minimum revision, or null if it is not. */
+  public static @Nullable String findLoss(long revision, List<SkippedRange> ranges) {
+    if (isLost(revision, ranges)) {
+      return describeLoss(revision, /* isSkipped= */ true);
+    }
+    if (isOmitted(revision, ranges)) {
+      return describeOmission(revision);
+    }
+    return isAmbiguous(revision, ranges) ? describeAmbiguity(revision) : null;
   }
 
   /** Returns whether {@code revision}, without its term, may name a kept or a lost commit. */

@@ -9,6 +9,7 @@ import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.Success;
 import io.revmirror.protocol.WireVersion;
+import io.revmirror.protocol.cluster.ClusterHistory;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.cluster.Welcome;
@@ -49,6 +50,7 @@ public final class RpcConnection {
   private long receivedMessageCount;
   private volatile @Nullable Welcome welcome;
   private volatile @Nullable Topology topology;
+  private volatile ClusterHistory history = ClusterHistory.EMPTY;
   private volatile boolean closed;
 
   private RpcConnection(
@@ -165,6 +167,11 @@ public final class RpcConnection {
     return requireNonNull(topology);
   }
 
+  /** Returns a history that covers every revision that this connection has delivered. */
+  public ClusterHistory getHistory() {
+    return history;
+  }
+
   public Endpoint getEndpoint() {
     return endpoint;
   }
@@ -241,6 +248,7 @@ public final class RpcConnection {
     }
 
     topology = reply.topology();
+    history = reply.history();
     welcome = reply;
     return this;
   }
@@ -340,6 +348,8 @@ public final class RpcConnection {
       } else if (welcome != null) {
         if (message instanceof Topology pushed) {
           topology = pushed;
+        } else if (message instanceof ClusterHistory pushed) {
+          history = pushed;
         }
         listener.onPush(RpcConnection.this, message);
       }

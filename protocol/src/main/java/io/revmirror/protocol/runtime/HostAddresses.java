@@ -1,26 +1,28 @@
 package io.revmirror.protocol.runtime;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.ArrayList;
-import java.util.stream.Stream;
-import java.util.Locale;
-import java.io.File;
-import io.netty.resolver.HostsFileEntriesProvider;
-import java.net.Inet6Address;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.resolver.HostsFileEntriesProvider;
 import io.revmirror.protocol.Endpoint;
+import java.io.File;
 import java.io.IOException;
+import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
 import java.net.UnknownHostException;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
 
 /** Resolves endpoints. Without TLS, only loopback addresses are allowed. Methods may block. */
 public final class HostAddresses {
   /** Bounds the entries that one name adds to the JVM's cache. */
   private static final int MAX_VARIED_LETTER_COUNT = 10;
+
+  private static final int CASE_BIT = 0x20;
 
   private HostAddresses() {}
 
@@ -62,10 +64,12 @@ public final class HostAddresses {
   static String varyCase(String host, long variant) {
     char[] characters = host.toCharArray();
     int letterCount = 0;
-    for (int index = 0; index < characters.length && letterCount < MAX_VARIED_LETTER_COUNT; index++) {
-      int lowerCase = characters[index] | 0x20;
-      if (lowerCase >= 'a' && lowerCase <= 'z' && (variant >> letterCount++ & 1) == 1) {
-        characters[index] ^= 0x20;
+    for (int index = 0;
+        index < characters.length && letterCount < MAX_VARIED_LETTER_COUNT;
+        index++) {
+      int lowerCase = characters[index] | CASE_BIT;
+      if (lowerCase >= 'a' && lowerCase <= 'z' && ((variant >> letterCount++) & 1) == 1) {
+        characters[index] = (char) (characters[index] ^ CASE_BIT);
       }
     }
     return new String(characters);
@@ -82,7 +86,8 @@ public final class HostAddresses {
       return listedAddresses;
     }
     boolean isIpv6Literal = host.contains(":");
-    String spelling = isIpv6Literal ? host : varyCase(host, NANOSECONDS.toSeconds(System.nanoTime()));
+    String spelling =
+        isIpv6Literal ? host : varyCase(host, NANOSECONDS.toSeconds(System.nanoTime()));
     try {
       return List.of(InetAddress.getAllByName(spelling));
     } catch (UnknownHostException _) {
@@ -106,12 +111,14 @@ public final class HostAddresses {
     HostsFileEntriesProvider entries =
         HostsFileEntriesProvider.parser().parseSilently(new File(fileName), UTF_8);
     return Stream.of(entries.ipv4Entries(), entries.ipv6Entries())
-        .flatMap(addresses -> addresses.getOrDefault(host.toLowerCase(Locale.ROOT), List.of()).stream())
+        .flatMap(
+            addresses -> addresses.getOrDefault(host.toLowerCase(Locale.ROOT), List.of()).stream())
         .toList();
   }
 
   /** Restores the spelling that error messages show. */
-  private static InetAddress withHostName(InetAddress address, String host) throws UnknownHostException {
+  private static InetAddress withHostName(InetAddress address, String host)
+      throws UnknownHostException {
     if (address.getHostAddress().equals(host)) {
       return address;
     }

@@ -16,6 +16,7 @@ import io.revmirror.protocol.admin.TransferLeadershipRequest;
 import io.revmirror.protocol.admin.VerifyReply;
 import io.revmirror.protocol.admin.VerifyRequest;
 import io.revmirror.protocol.admin.VouchRequest;
+import io.revmirror.protocol.cluster.ClusterHistory;
 import io.revmirror.protocol.cluster.ForwardedPayload;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.cluster.PeerHeartbeat;
@@ -127,6 +128,7 @@ final class MessageRegistry {
           new MessageType<>(66, MultiGetRequest.class, MultiGetRequest::readFrom),
           new MessageType<>(67, MultiGetReply.class, MultiGetReply::readFrom),
           new MessageType<>(70, DelayProbe.class, DelayProbe::readFrom),
+          new MessageType<>(74, ClusterHistory.class, ClusterHistory::readFrom),
           // 80 to 99: the change stream.
           new MessageType<>(80, Subscribe.class, Subscribe::readFrom),
           new MessageType<>(81, Subscribed.class, reader -> new Subscribed()),

@@ -1,24 +1,24 @@
 package io.revmirror.protocol.runtime;
 
-import java.io.File;
-import java.util.stream.Stream;
-import java.net.spi.InetAddressResolverProvider;
-import java.net.spi.InetAddressResolver;
-import java.net.InetAddress;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.protocol.Endpoint;
+import java.io.File;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.net.spi.InetAddressResolver;
+import java.net.spi.InetAddressResolverProvider;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HostAddressesTest {
   private static final Endpoint ENDPOINT = new Endpoint("store-1.revmirror.test", 7400);
@@ -26,7 +26,8 @@ class HostAddressesTest {
   /** The child JVM caches successes and failures forever. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void resolvesANameThatAppearsAndThenChangesItsAddress(boolean usesHostsFile, @TempDir Path directory) throws Exception {
+  void resolvesANameThatAppearsAndThenChangesItsAddress(
+      boolean usesHostsFile, @TempDir Path directory) throws Exception {
     if (!usesHostsFile) {
       Files.writeString(
           Files.createDirectories(directory.resolve("META-INF/services"))
@@ -72,7 +73,8 @@ class HostAddressesTest {
   }
 
   /** Matches names as DNS does, behind the JVM's cache. */
-  public static final class CaseInsensitiveResolver extends InetAddressResolverProvider implements InetAddressResolver {
+  public static final class CaseInsensitiveResolver extends InetAddressResolverProvider
+      implements InetAddressResolver {
     private static volatile String currentAddress = "";
 
     @Override
@@ -86,7 +88,8 @@ class HostAddressesTest {
     }
 
     @Override
-    public Stream<InetAddress> lookupByName(String host, LookupPolicy policy) throws UnknownHostException {
+    public Stream<InetAddress> lookupByName(String host, LookupPolicy policy)
+        throws UnknownHostException {
       if (currentAddress.isEmpty() || !host.equalsIgnoreCase(ENDPOINT.host())) {
         throw new UnknownHostException(host);
       }

@@ -13,6 +13,7 @@ import io.revmirror.raft.model.VouchedLog;
 import io.revmirror.server.commit.CommitPipeline;
 import io.revmirror.server.commit.Requester;
 import io.revmirror.server.retrylock.ReplyReceiver;
+import io.revmirror.server.state.BatchMetadata;
 import io.revmirror.server.stream.History;
 import io.revmirror.server.validation.CommitException;
 import io.revmirror.server.validation.PreparedWrites;
@@ -36,6 +37,9 @@ public final class Leadership {
   private final WorkerPool evaluationWorker;
   private @Nullable CommitPipeline pipeline;
   private long pipelineTerm;
+
+  /** The last term in which this node started an epoch. */
+  private long epochTerm;
 
   /** The last term in which this node proposed to skip revisions. */
   private long skipTerm;
@@ -173,8 +177,17 @@ public final class Leadership {
     context.coreLoop().checkThread();
     closePipelineIfDeposed();
     if (pipeline != null) {
-      raft.propose(batch.getBytes());
+      raft.propose(startEpochIfFirst(batch).getBytes());
       drainScheduler.run();
     }
+  }
+
+  /** A term without commits needs no epoch, and a node of 0.5.0 cannot decode one. */
+  private ChangeBatch startEpochIfFirst(ChangeBatch batch) {
+    if (epochTerm == raft.getTerm() || !batch.hasCommits() || !raft.getMembership().isUpgraded()) {
+      return batch;
+    }
+    epochTerm = raft.getTerm();
+    return BatchMetadata.addEpochId(batch, context.environment().getRandom().nextLong() | 1);
   }
 }

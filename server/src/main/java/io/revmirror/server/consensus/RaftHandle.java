@@ -2,6 +2,7 @@ package io.revmirror.server.consensus;
 
 import io.revmirror.engine.Engine;
 import io.revmirror.protocol.WireVersion;
+import io.revmirror.protocol.cluster.ClusterHistory;
 import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.read.SkippedRange;
 import io.revmirror.protocol.runtime.Connection;
@@ -82,6 +83,10 @@ public final class RaftHandle {
 
   public List<SkippedRange> getSkippedRanges() {
     return replica.getState().getSkippedRanges();
+  }
+
+  public ClusterHistory getHistory() {
+    return replica.getState().getHistory();
   }
 
   /** The topology names this node as the leader only once commits are accepted. */

@@ -164,8 +164,7 @@ public final class Replica {
 
   private void applyBatch(ChangeBatch batch, Consumer<ChangeBatch> onApplied) {
     // The client loops send a large batch while this one records its changes.
-    storage.getFeed().appendBatch(batch);
-    BatchMark mark = state.apply(batch);
+    BatchMark mark = state.apply(batch, () -> storage.getFeed().appendBatch(batch));
     engineWriter.addEntry(batch);
     onApplied.accept(batch);
     if (mark != BatchMark.NONE) {

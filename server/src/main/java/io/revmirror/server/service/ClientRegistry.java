@@ -47,7 +47,8 @@ public final class ClientRegistry {
     return clientsById.size();
   }
 
-  ClientConnection registerClient(StoreService store, Connection connection, String clientName) {
+  ClientConnection registerClient(StoreService store, Connection accepted, String clientName) {
+    Connection connection = new HistoryAnnouncingConnection(accepted, store.getRaft()::getHistory);
     long clientId = lastClientId.incrementAndGet();
     ClientConnection client =
         new ClientConnection(

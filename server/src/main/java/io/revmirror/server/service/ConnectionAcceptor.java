@@ -163,7 +163,10 @@ public final class ConnectionAcceptor {
       if (hello.kind() == Hello.Kind.CLIENT) {
         client = store.getClients().registerClient(store, connection, hello.clientName());
       }
-      connection.send(requestId, new Welcome(store.getClusterId(), nodeId, store.getTopology()));
+      connection.send(
+          requestId,
+          new Welcome(
+              store.getClusterId(), nodeId, store.getTopology(), store.getRaft().getHistory()));
       if (client != null) {
         client.onAccepted();
       }

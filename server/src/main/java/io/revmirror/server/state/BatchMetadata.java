@@ -6,6 +6,7 @@ import io.revmirror.engine.batch.OriginSection;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.protocol.read.SkippedRange;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param compactRevision a new {@link ReplicatedState#getCompactRevision}, or 0
  * @param skippedRange the revisions that the batch skips, if any
  * @param etcdDeletions those that followed the batch's commits, and that a later commit must record
+ * @param epochId the id of the epoch that the batch starts, or 0
  */
 public record BatchMetadata(
     long clockMillis,
@@ -25,12 +27,40 @@ public record BatchMetadata(
     long compactRevision,
     List<SessionChange> sessionChanges,
     @Nullable SkippedRange skippedRange,
-    List<EtcdDeletion> etcdDeletions) {
+    List<EtcdDeletion> etcdDeletions,
+    long epochId) {
   private static final BatchMark[] MARKS = BatchMark.values();
 
   public BatchMetadata(
       long clockMillis, BatchMark mark, long compactRevision, List<SessionChange> sessionChanges) {
     this(clockMillis, mark, compactRevision, sessionChanges, null, List.of());
+  }
+
+  public BatchMetadata(
+      long clockMillis,
+      BatchMark mark,
+      long compactRevision,
+      List<SessionChange> sessionChanges,
+      @Nullable SkippedRange skippedRange,
+      List<EtcdDeletion> etcdDeletions) {
+    this(clockMillis, mark, compactRevision, sessionChanges, skippedRange, etcdDeletions, 0);
+  }
+
+  /** Returns a copy of {@code batch} that starts an epoch. The history hash does not change. */
+  public static ChangeBatch addEpochId(ChangeBatch batch, long epochId) {
+    BatchMetadata original = decode(batch);
+    byte[] bytes = batch.getBytes();
+    int prefixLength = bytes.length - original.encode(new byte[0]).length;
+    return ChangeBatch.decode(
+        new BatchMetadata(
+                original.clockMillis,
+                original.mark,
+                original.compactRevision,
+                original.sessionChanges,
+                original.skippedRange,
+                original.etcdDeletions,
+                epochId)
+            .encode(Arrays.copyOf(bytes, prefixLength)));
   }
 
   public static BatchMetadata decode(ChangeBatch batch) {
@@ -42,7 +72,8 @@ public record BatchMetadata(
             reader.readVarLong(),
             reader.readList(SessionChange::readFrom),
             batch.skipsRevisions() ? SkippedRange.readFrom(reader) : null,
-            reader.hasRemaining() ? reader.readList(EtcdDeletion::readFrom) : List.of());
+            reader.hasRemaining() ? reader.readList(EtcdDeletion::readFrom) : List.of(),
+            reader.hasRemaining() ? reader.readLong() : 0);
     reader.requireEnd();
     return metadata;
   }
@@ -59,8 +90,11 @@ public record BatchMetadata(
     if (skippedRange != null) {
       skippedRange.writeTo(writer);
     }
-    if (!etcdDeletions.isEmpty()) {
+    if (!etcdDeletions.isEmpty() || epochId != 0) {
       writer.writeList(etcdDeletions, EtcdDeletion::writeTo);
+    }
+    if (epochId != 0) {
+      writer.writeLong(epochId);
     }
     return writer.toByteArray();
   }

@@ -12,12 +12,12 @@ import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.TransactionId;
+import io.revmirror.protocol.cluster.ClusterHistory;
 import io.revmirror.protocol.read.SkippedRange;
 import io.revmirror.server.stream.History;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +38,7 @@ public final class ReplicatedState {
   private IndexCatalog catalog;
   private long bytesSinceCheckpoint;
   private volatile long compactRevision;
-  private volatile List<SkippedRange> skippedRanges;
+  private volatile ClusterHistory history;
 
   /**
    * Continues from a checkpoint.
@@ -51,11 +51,14 @@ public final class ReplicatedState {
     ByteReader reader = new ByteReader(attachment);
     this.compactRevision = reader.hasRemaining() ? reader.readVarLong() : 0;
     this.sessions = new SessionTable(reader);
-    this.skippedRanges =
+    List<SkippedRange> skippedRanges =
         reader.hasRemaining() ? reader.readList(SkippedRange::readFrom) : List.of();
     if (reader.hasRemaining()) {
       reader.readList(EtcdDeletion::readFrom).forEach(unrecordedDeletions::addDeletion);
     }
+    this.history =
+        (reader.hasRemaining() ? ClusterHistory.readFrom(reader) : ClusterHistory.EMPTY)
+            .withSkippedRanges(skippedRanges);
     reader.requireEnd();
     this.conflictWindowBytes = conflictWindowBytes;
     this.initialRevision = engine.getWriterView().getRevision();
@@ -65,12 +68,24 @@ public final class ReplicatedState {
 
   /** Applies {@code batch} to all but the engine, and returns the work that it asks for. */
   public BatchMark apply(ChangeBatch batch) {
+    return apply(batch, () -> {});
+  }
+
+  /** {@code onHistoryUpdated} runs as soon as {@link #getHistory} covers {@code batch}. */
+  public BatchMark apply(ChangeBatch batch, Runnable onHistoryUpdated) {
     BatchMetadata metadata = BatchMetadata.decode(batch);
     SkippedRange range = metadata.skippedRange();
+    if (metadata.epochId() != 0) {
+      history =
+          history.withEpoch(new ClusterHistory.Epoch(metadata.epochId(), batch.getBaseRevision()));
+    }
+    if (range != null) {
+      history = history.withSkippedRanges(List.of(range));
+    }
+    onHistoryUpdated.run();
     if (range != null) {
       // A read at a skipped revision saw lost commits, so it must not pass validation.
       window = new ConflictWindow(conflictWindowBytes, batch.getRevision());
-      skippedRanges = Stream.concat(skippedRanges.stream(), Stream.of(range)).toList();
     } else if (batch.hasCommits()) {
       unrecordedDeletions.removeAll();
     }
@@ -117,28 +132,35 @@ public final class ReplicatedState {
   /** Captures the state that a checkpoint holds besides the engine's. Any thread may encode it. */
   public Supplier<byte[]> captureAttachment() {
     long capturedRevision = compactRevision;
-    List<SkippedRange> capturedRanges = skippedRanges;
+    ClusterHistory capturedHistory = history;
     List<EtcdDeletion> capturedDeletions = listUnrecordedDeletions();
     SessionTable copy = sessions.createCopy();
-    return () -> encodeAttachment(capturedRevision, copy, capturedRanges, capturedDeletions);
+    return () -> encodeAttachment(capturedRevision, copy, capturedHistory, capturedDeletions);
   }
 
   /** Returns the attachment of a restored cluster with {@code skippedRanges}. */
   public static byte[] createRestoredAttachment(List<SkippedRange> skippedRanges) {
-    return encodeAttachment(0, new SessionTable(), skippedRanges, List.of());
+    return encodeAttachment(
+        0, new SessionTable(), ClusterHistory.EMPTY.withSkippedRanges(skippedRanges), List.of());
   }
 
   private static byte[] encodeAttachment(
       long compactRevision,
       SessionTable sessions,
-      List<SkippedRange> skippedRanges,
+      ClusterHistory history,
       List<EtcdDeletion> deletions) {
     ByteWriter writer = new ByteWriter().writeVarLong(compactRevision);
     sessions.writeTo(writer);
-
-    if (!skippedRanges.isEmpty() || !deletions.isEmpty()) {
-      writer.writeList(skippedRanges, SkippedRange::writeTo);
+    // Only an upgraded cluster has epochs, which 0.5.0 cannot decode.
+    boolean hasEpochs = history.getEpochCount() > 0;
+    if (hasEpochs || !history.skippedRanges().isEmpty() || !deletions.isEmpty()) {
+      writer.writeList(history.skippedRanges(), SkippedRange::writeTo);
       writer.writeList(deletions, EtcdDeletion::writeTo);
+    }
+    if (hasEpochs) {
+      new ClusterHistory(
+              history.predecessorIds(), history.droppedEpochCount(), history.epochs(), List.of())
+          .writeTo(writer);
     }
     return writer.toByteArray();
   }
@@ -150,7 +172,12 @@ public final class ReplicatedState {
 
   /** Returns the revisions that vouches and restores have skipped. Thread-safe. */
   public List<SkippedRange> getSkippedRanges() {
-    return skippedRanges;
+    return history.skippedRanges();
+  }
+
+  /** Returns a history that covers every visible revision. Thread-safe. */
+  public ClusterHistory getHistory() {
+    return history;
   }
 
   /** Returns the etcd deletions since the last commit. */
@@ -194,9 +221,9 @@ public final class ReplicatedState {
    * Starts extending the conflict window to revisions before the checkpoint. Until that has
    * finished, those read revisions are reported as too old.
    */
-  public void rebuildConflictWindow(History history, Executor coreLoop) {
+  public void rebuildConflictWindow(History batches, Executor coreLoop) {
     new ConflictWindowRebuild(conflictWindowBytes, catalog, initialRevision)
-        .start(history, rebuilt -> coreLoop.execute(() -> attachRebuiltWindow(rebuilt)));
+        .start(batches, rebuilt -> coreLoop.execute(() -> attachRebuiltWindow(rebuilt)));
   }
 
   private void attachRebuiltWindow(ConflictWindow rebuilt) {

@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -127,8 +128,10 @@ class ClientIdentityTest {
       assertThat(reconnection).succeedsWithin(TIMEOUT);
 
       CompletableFuture<?> read = client.readFreshAsync(view -> view.get(TEXT, "permission"));
-      assertFailsWith(ErrorCode.NO_QUORUM, () -> client.put(TEXT, "permission", "lost"));
-      assertThat(read).isNotDone();
+      assertFailsWith(
+          hasLowerTerm ? ErrorCode.NO_QUORUM : ErrorCode.HISTORY_MISMATCH,
+          () -> client.put(TEXT, "permission", "lost"));
+      assertThat(read.state()).isNotEqualTo(Future.State.SUCCESS);
       assertThat(readText(fixture.connectStoreClient(), "permission")).contains("revoked");
     }
   }
@@ -150,7 +153,10 @@ class ClientIdentityTest {
           new Topology(topology.term() + 100, topology.leaderId(), topology.members());
       case Welcome welcome ->
           new Welcome(
-              welcome.clusterId(), welcome.nodeId(), (Topology) raiseTerm(welcome.topology()));
+              welcome.clusterId(),
+              welcome.nodeId(),
+              (Topology) raiseTerm(welcome.topology()),
+              welcome.history());
       default -> message;
     };
   }

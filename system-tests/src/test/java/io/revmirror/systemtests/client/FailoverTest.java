@@ -15,7 +15,7 @@ import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.Row;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.UnavailableException;
-import io.revmirror.engine.ExpectedFailure;
+import io.revmirror.client.View;
 import io.revmirror.engine.disk.LocalDisk;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.server.NodeConfig;
@@ -25,7 +25,6 @@ import io.revmirror.systemtests.client.ClientFixture.Device;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -75,8 +74,7 @@ class FailoverTest {
   }
 
   @Test
-  void replacedClusterIsReadAndWrittenOnlyAboveTheOldRevision(@TempDir Path directory)
-      throws IOException {
+  void replacedClusterIsUsedOnlyByNewClients(@TempDir Path directory) throws IOException {
     AtomicReference<NodeConfig> nodeConfig = new AtomicReference<>();
     try (EmbeddedCluster cluster =
             EmbeddedCluster.start(
@@ -90,22 +88,23 @@ class FailoverTest {
       cluster.waitUntilReady();
 
       try (StoreClient writer = StoreClient.builder().endpoints(cluster.getEndpoints()).connect()) {
-        long lowRevision = writer.put(TEXT, "new", "").revision();
-        await().atMost(TIMEOUT).until(() -> mirror.getStatistics().revision() == lowRevision);
-        assertFailsWith(ErrorCode.STALE, () -> mirror.waitUntilReady(Duration.ofMillis(300)));
-        assertFailsWith(ErrorCode.FUTURE_REVISION, () -> mirror.put(TEXT, "refused", ""));
-        IntStream.range(0, 3).forEach(index -> writer.put(TEXT, "new", "v" + index));
+        IntStream.range(0, 5).forEach(index -> writer.put(TEXT, "new", "v" + index));
+        await()
+            .atMost(TIMEOUT)
+            .untilAsserted(
+                () ->
+                    assertFailsWith(
+                        ErrorCode.CLUSTER_MISMATCH, () -> mirror.readFresh(View::getRevision)));
+        assertFailsWith(ErrorCode.CLUSTER_MISMATCH, () -> mirror.put(TEXT, "refused", ""));
+        assertThat(writer.read(view -> view.find(TEXT.selectAll())).value())
+            .extracting(Row::key)
+            .containsExactly("new");
       }
-      mirror.waitUntilReady(TIMEOUT);
-      assertThat(mirror.read(view -> view.find(TEXT.selectAll())).value())
-          .extracting(Row::key)
-          .containsExactly("new");
     }
   }
 
   @Test
-  void rolledBackStoreInAnotherTermRefusesWithFutureRevision(@TempDir Path directory)
-      throws IOException {
+  void rolledBackStoreInAnotherTermIsRefused(@TempDir Path directory) throws IOException {
     AtomicReference<NodeConfig> nodeConfig = new AtomicReference<>();
     try (EmbeddedCluster cluster =
             EmbeddedCluster.start(
@@ -128,9 +127,7 @@ class FailoverTest {
           catchThrowableOfType(RevmirrorException.class, () -> client.put(TEXT, "refused", ""));
 
       assertThat(cluster.getNode(1).getStatus().join().replica().rowCount()).isZero();
-      // A known issue: journal/bug-rolled-back-store-reports-no-quorum.md.
-      ExpectedFailure.assertFails(
-          "NO_QUORUM", () -> assertThat(failure.getCode()).isEqualTo(ErrorCode.FUTURE_REVISION));
+      assertThat(failure.getCode()).isEqualTo(ErrorCode.HISTORY_MISMATCH);
     }
   }
 

@@ -62,14 +62,14 @@ abstract class AbstractClient implements Client {
   @Override
   public final <T extends @Nullable Object> ReadResult<T> readAtLeast(
       long minRevision, Function<View, T> reader) {
-    return runReader(minRevision, waitForRevisionFloor(minRevision), reader);
+    return runReader(minRevision, waitForMinRevision(minRevision), reader);
   }
 
   @Override
   public final <T extends @Nullable Object> CompletableFuture<ReadResult<T>> readFreshAsync(
       Function<View, T> reader) {
     TransactionScope.requireOutsideBody();
-    long floor = getBackend().getRevisionFloor();
+    long floor = getBackend().getMinReadRevision();
     return getContext()
         .continueOnExecutor(
             getBackend().waitUntilFresh(),
@@ -81,7 +81,7 @@ abstract class AbstractClient implements Client {
   public final <T extends @Nullable Object> CompletableFuture<ReadResult<T>> readAtLeastAsync(
       long minRevision, Function<View, T> reader) {
     TransactionScope.requireOutsideBody();
-    long revision = Math.max(minRevision, getBackend().getRevisionFloor());
+    long revision = Math.max(minRevision, getBackend().getMinReadRevision());
     return getContext()
         .continueOnExecutor(
             getBackend().waitForRevision(revision),
@@ -103,7 +103,7 @@ abstract class AbstractClient implements Client {
   }
 
   private Snapshot openSnapshot() {
-    SourceView view = getBackend().openView(waitForRevisionFloor(0));
+    SourceView view = getBackend().openView(waitForMinRevision(0), 0);
     try {
       // A store client's view has no revision until it is first used.
       long _ = view.getRevision();
@@ -234,7 +234,7 @@ abstract class AbstractClient implements Client {
   }
 
   private CompletableFuture<IndexCatalog> readFreshCatalog() {
-    long floor = getBackend().getRevisionFloor();
+    long floor = getBackend().getMinReadRevision();
     return getContext()
         .continueOnExecutor(
             getContext().getJobExecutor(),
@@ -244,20 +244,19 @@ abstract class AbstractClient implements Client {
                 runReader(0, floor, view -> ((DefaultView) view).getSource().getCatalog()).value());
   }
 
-  private long waitForRevisionFloor(long minRevision) {
+  private long waitForMinRevision(long minRevision) {
     TransactionScope.requireOutsideBody();
-    long revision = Math.max(minRevision, getBackend().getRevisionFloor());
+    long revision = Math.max(minRevision, getBackend().getMinReadRevision());
     if (getBackend().isBehind(revision)) {
       Futures.joinFuture(getBackend().waitForRevision(revision));
     }
     return revision;
   }
 
-  /** {@code minRevision} is the higher of the caller's {@code requestedRevision} and the floor. */
+  /** {@code minRevision} is at least the caller's {@code requestedRevision}. */
   private <T extends @Nullable Object> ReadResult<T> runReader(
       long requestedRevision, long minRevision, Function<View, T> reader) {
-    try (SourceView view = getBackend().openView(minRevision)) {
-      getBackend().requireUnambiguous(requestedRevision);
+    try (SourceView view = getBackend().openView(minRevision, requestedRevision)) {
       T value;
       try {
         value = reader.apply(new DefaultView(view));
@@ -266,8 +265,6 @@ abstract class AbstractClient implements Client {
         throw e;
       }
       long revision = view.getRevision();
-      // A store client may have learned of a vouch only while it opened the view.
-      getBackend().requireUnambiguous(requestedRevision);
       view.checkStaleness();
       return new ReadResult<>(value, revision);
     }

@@ -8,6 +8,7 @@ import io.revmirror.client.ValueCodec;
 import io.revmirror.client.internal.BurstExecutor;
 import io.revmirror.client.internal.ClientConfig;
 import io.revmirror.client.internal.ClientContext;
+import io.revmirror.client.internal.ProcessHistory;
 import io.revmirror.client.internal.codec.BytesCodec;
 import io.revmirror.client.internal.codec.JacksonVersion;
 import io.revmirror.client.internal.codec.JsonBinding;
@@ -101,7 +102,7 @@ public final class DefaultClientProvider implements ClientProvider {
             settings.commitTimeoutNanos(),
             settings.readTimeoutNanos(),
             settings.executor() == null ? BurstExecutor.ofVirtualThreads() : settings.executor(),
-            settings.revisionFloors());
+            ProcessHistory.forProcess(settings.revisionFloor()));
     return () ->
         environment == null
             ? new ClientContext(config, SystemEnvironment.create(settings.tlsConfig()), true)

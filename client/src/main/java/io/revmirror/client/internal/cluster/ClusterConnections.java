@@ -3,14 +3,16 @@ package io.revmirror.client.internal.cluster;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.revmirror.client.ClusterFloor;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.Failures;
+import io.revmirror.client.internal.ProcessHistory;
+import io.revmirror.client.internal.ProcessHistory.ClusterState;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.cluster.ClusterHistory;
 import io.revmirror.protocol.cluster.ClusterSelector;
 import io.revmirror.protocol.cluster.Member;
 import io.revmirror.protocol.cluster.RevokedIdentities;
@@ -31,7 +33,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,10 +43,10 @@ import org.slf4j.LoggerFactory;
  * Keeps a connection to every node. A new leader therefore announces itself on a connection that is
  * already open, and a failover costs the client neither polling nor a handshake. Loop-confined.
  *
- * <p>{@link ClusterSelector} fixes the cluster id. Nodes of other clusters are ignored, and so are
- * those that the {@link TermFence} excludes. The client follows a restored cluster, which has a new
- * id, only if a majority of the configured endpoints report that id, and either no node of the old
- * one answers or the {@link RestoreDetector} confirms the replacement.
+ * <p>{@link ClusterSelector} binds the client to a cluster id. It changes only to that of a
+ * recovered cluster which has kept everything that the process has seen (P12). The client ignores
+ * nodes of other clusters, nodes whose history contradicts the {@link ProcessHistory}, and nodes
+ * whose term is below that of the last leader that the {@link LeaderVerifier} has passed.
  */
 public final class ClusterConnections {
   /** How long an operation waits for a leader: longer than a failover, yet a prompt refusal. */
@@ -60,6 +62,7 @@ public final class ClusterConnections {
 
   private final ClientContext context;
   private final ClusterSelector selector;
+  private final LeaderVerifier verifier;
   private final List<NodeLink> configuredLinks;
   private final Map<Endpoint, NodeLink> discoveredLinks = new LinkedHashMap<>();
   private final List<Runnable> changeHandlers = new ArrayList<>();
@@ -69,25 +72,25 @@ public final class ClusterConnections {
   private volatile @Nullable UUID clusterId;
   private volatile boolean hasConnectedNode;
   private volatile String problem = "";
+  private volatile @Nullable String historyMismatch;
   private volatile Set<String> revokedNames = Set.of();
   private long discoveryDeadlineNanos;
   private long tickCount;
   private long selectionTicks;
-  private volatile TermFence fence = new TermFence(this::onLinkChanged);
+  private long acceptedTerm;
+  private int acceptedLeaderId;
   private @Nullable RpcConnection leader;
-  private RestoreDetector restoreDetector = new RestoreDetector();
 
   /** Counted in ticks, so that a pause of this process is not taken for a loss of quorum. */
   private long leaderlessTicks;
 
-  private volatile ClusterFloor revisionFloor = new ClusterFloor();
-
-  /** The floor of the clusters that this client used before the current one. */
-  private volatile long inheritedFloor;
+  /** A placeholder until the client is bound. */
+  private volatile ClusterState clusterState = new ProcessHistory().getClusterState(new UUID(0, 0));
 
   public ClusterConnections(ClientContext context) {
     this.context = context;
     selector = context.getConfig().selector();
+    verifier = new LeaderVerifier(context.getConfig().processHistory(), this::onLinkChanged);
     configuredLinks = selector.endpoints().stream().map(this::createLink).toList();
     context.addComponent(this::onTick, this::onClose);
   }
@@ -97,11 +100,10 @@ public final class ClusterConnections {
    */
   public void inheritState(ClusterConnections previous) {
     clusterId = previous.clusterId;
-    revisionFloor = previous.revisionFloor;
-    inheritedFloor = previous.inheritedFloor;
+    clusterState = previous.clusterState;
     revokedNames = previous.revokedNames;
-    restoreDetector = previous.restoreDetector;
-    fence.inheritState(previous.fence);
+    acceptedTerm = previous.acceptedTerm;
+    acceptedLeaderId = previous.acceptedLeaderId;
     discoveryDeadlineNanos = context.getNanoTime() + DISCOVERY_TIMEOUT_NANOS;
     previous
         .discoveredLinks
@@ -146,49 +148,53 @@ public final class ClusterConnections {
             "this mirror has no connection to a node, so it misses revocations");
   }
 
-  /** Returns the highest revision of the cluster that this process has seen. Thread-safe. */
-  public long getRevisionFloor() {
-    return Math.max(revisionFloor.getRevision(), inheritedFloor);
+  /** Returns the highest revision that this process has read or committed. Thread-safe. */
+  public long getMinReadRevision() {
+    return clusterState.getMinReadRevision();
   }
 
-  /** See {@link ClusterFloor#raiseRevision}. Thread-safe. */
-  public void raiseRevisionFloor(long revision) {
-    revisionFloor.raiseRevision(revision, fence.getCommitTerm());
+  /** {@code revision} must have passed {@link #tryRecordRevision}. Thread-safe. */
+  public void raiseMinReadRevision(long revision) {
+    clusterState.raiseMinReadRevision(revision);
   }
 
-  /** Records a range that the stream has shown, perhaps before any leader has reported it. */
-  public void recordSkippedRange(SkippedRange range) {
-    revisionFloor.addSkippedRange(range.afterRevision(), range.beforeRevision());
+  /** Returns a history that covers every revision that this process has seen. Thread-safe. */
+  public ClusterHistory getHistory() {
+    return clusterState.getHistory();
   }
 
   /**
-   * Throws if a vouch is known to have lost {@code revision}, or the revision of a late reply.
-   * Thread-safe.
+   * Records that {@code connection} has just delivered the committed {@code revision}. The caller
+   * must discard the message unless this returns true (P12).
    */
-  public void requireNotLost(long revision) {
-    // A client follows a restore whatever commits it had seen in the former cluster.
-    requireKept(revision == inheritedFloor ? 0 : revision);
+  public boolean tryRecordRevision(RpcConnection connection, long revision) {
+    return connection.getWelcome().clusterId().equals(clusterId)
+        && clusterState.tryRecordRevision(connection.getHistory(), revision);
   }
 
-  private void requireKept(long revision) {
-    ClusterFloor floor = revisionFloor;
-    long lostRevision = floor.isLost(revision) ? revision : floor.getLateLostRevision();
-    if (lostRevision != 0) {
-      throw Failures.fromCode(
-          ErrorCode.HISTORY_MISMATCH,
-          SkippedRange.describeLoss(lostRevision, floor.isLost(lostRevision)));
+  /**
+   * Throws if a caller's {@code minRevision} may be that of a commit which the store has lost. Call
+   * it once the store is known to have reached that revision. Thread-safe.
+   */
+  public void requireKeptRevision(long minRevision) {
+    String loss =
+        minRevision == 0 ? null : SkippedRange.findLoss(minRevision, getHistory().skippedRanges());
+    if (loss != null) {
+      throw Failures.fromCode(ErrorCode.HISTORY_MISMATCH, loss);
     }
   }
 
-  /** Like {@link #requireNotLost}, for a caller's revision, whose term is unknown. Thread-safe. */
-  public void requireUnambiguous(long revision) {
-    requireKept(revision);
-    if (revisionFloor.isOmitted(revision)) {
-      throw Failures.fromCode(ErrorCode.HISTORY_MISMATCH, SkippedRange.describeOmission(revision));
-    }
-    if (revisionFloor.isAmbiguous(revision)) {
-      throw Failures.fromCode(ErrorCode.HISTORY_MISMATCH, SkippedRange.describeAmbiguity(revision));
-    }
+  /**
+   * Returns the failure of all operations while the only reachable leader contradicts or lacks what
+   * this process has seen, else null. Thread-safe.
+   */
+  public @Nullable RevmirrorException findHistoryMismatch() {
+    String mismatch = historyMismatch;
+    return mismatch == null
+        ? null
+        : Failures.fromCode(
+            ErrorCode.HISTORY_MISMATCH,
+            mismatch + "; start the current disks, or restart the process to accept the loss");
   }
 
   public @Nullable RpcConnection getLeader() {
@@ -202,46 +208,22 @@ public final class ClusterConnections {
    */
   public boolean isCurrent(RpcConnection connection) {
     context.checkLoopThread();
-    return connection.getWelcome().clusterId().equals(clusterId)
-        && fence.isAdmitted(connection.getTopology(), connection.getWelcome().clusterId())
+    return isAdmitted(connection)
         && streamLinks().anyMatch(link -> link.getEndpoint().equals(connection.getEndpoint()));
   }
 
   /**
-   * Returns a test of whether the reply to a call that starts now comes from the current history. A
-   * backlog on {@code connection} can delay a valid reply until a newer leader is accepted.
+   * Returns the {@link #tryRecordRevision} of a quorum read that starts now, which also requires
+   * the revisions seen so far. A backlog on {@code connection} can delay a valid reply until a
+   * newer leader is accepted.
    */
-  public BooleanSupplier createReplyCheck(RpcConnection connection) {
+  public LongPredicate createReadCheck(RpcConnection connection) {
     Topology admittedTopology = isCurrent(connection) ? connection.getTopology() : null;
-    TermFence admittingFence = fence;
-    long vouchCount = getVouchCount();
-    return () ->
-        (connection.getTopology().equals(admittedTopology)
-                && fence.equals(admittingFence)
-                && getVouchCount() == vouchCount)
-            || isCurrent(connection);
-  }
-
-  /** Returns whether {@code topology} follows a vouch that may have lost a seen commit. */
-  public boolean followsUnacceptedVouch(Topology topology) {
-    context.checkLoopThread();
-    return fence.followsVouch(topology);
-  }
-
-  /** Records the revision of a probe's answer, which every later leader must have. */
-  public void recordProbe(long revision) {
-    context.checkLoopThread();
-    fence.recordProbe(revision);
-  }
-
-  /** Returns a number that rises when this client accepts the first leader after a vouch. */
-  public long getVouchCount() {
-    return fence.getAcceptedTerm() / Topology.TERMS_PER_VOUCH;
-  }
-
-  /** Returns whether the only reachable leader lacks commits that this process has seen. */
-  public boolean hasLostCommits() {
-    return isQuorumLost() && fence.findRegression() != null;
+    long seenRevision = clusterState.getSeenRevision();
+    return revision ->
+        revision >= seenRevision
+            && (connection.getTopology().equals(admittedTopology) || isCurrent(connection))
+            && tryRecordRevision(connection, revision);
   }
 
   /** Returns the endpoints of all known nodes, except those that are connected and ignored. */
@@ -291,33 +273,37 @@ public final class ClusterConnections {
     if (accessFailure != null) {
       return accessFailure;
     }
+    RevmirrorException mismatch = findHistoryMismatch();
+    if (mismatch != null) {
+      return mismatch;
+    }
     Map<Endpoint, Welcome> answers = getAnswers();
     List<UUID> reportedIds = selector.listClusterIds(answers);
     if (streamClusterLinks().findAny().isEmpty() && !reportedIds.isEmpty()) {
+      // A recovered cluster names its predecessor only once it has a leader.
+      boolean isConfirmed = clusterId == null || streamConnections().anyMatch(verifier::hasResult);
       return Failures.fromCode(
-          answers.keySet().containsAll(selector.endpoints()) && !hasUnresponsiveNode()
+          isConfirmed
+                  && answers.keySet().containsAll(selector.endpoints())
+                  && !hasUnresponsiveNode()
               ? ErrorCode.CLUSTER_MISMATCH
               : ErrorCode.NO_QUORUM,
           clusterId == null
               ? selector.describeAmbiguity(answers)
-              : "the reachable endpoints are in clusters %s, not %s; the store was replaced, or the endpoints are wrong"
+              : "the reachable endpoints are in clusters %s, not %s; the endpoints are wrong, or the store was replaced and this client must be restarted"
                   .formatted(reportedIds, clusterId));
     }
     List<String> clauses = new ArrayList<>();
     clauses.add(
         "no leader with a majority is among the %d reachable nodes"
             .formatted(streamClusterLinks().count()));
-    Optional.ofNullable(fence.findRegression()).ifPresent(clauses::add);
     streamClusterLinks()
-        .filter(link -> isIgnored(link) && fence.getAcceptedTerm() > 0)
+        .filter(link -> link.isLeader() && link.getTopology().term() < acceptedTerm)
         .forEach(
             link ->
                 clauses.add(
-                    "%s in term %d is ignored after term %d"
-                        .formatted(
-                            link.getEndpoint(),
-                            link.getTopology().term(),
-                            fence.getAcceptedTerm())));
+                    "%s, the leader of term %d, is ignored after term %d"
+                        .formatted(link.getEndpoint(), link.getTopology().term(), acceptedTerm)));
     streamDialFailures().forEach(failure -> clauses.add(String.valueOf(failure.getMessage())));
     discoveredLinks.values().stream()
         .flatMap(link -> Stream.ofNullable(link.getLastFailure()))
@@ -345,13 +331,21 @@ public final class ClusterConnections {
             || (!connectedLinks.isEmpty()
                 && streamDialFailures()
                     .noneMatch(failure -> Failures.isAccessDenied(failure.getCode())));
+    historyMismatch =
+        isQuorumLost()
+            ? streamConnections()
+                .filter(connection -> isOwnCluster(connection) || isSuccessor(connection))
+                .flatMap(connection -> Stream.ofNullable(verifier.findMismatch(connection)))
+                .findFirst()
+                .orElse(null)
+            : null;
     problem = leader == null ? String.valueOf(createNoQuorumFailure().getMessage()) : "";
   }
 
   private void onTick() {
-    boolean wasQuorumLost = isQuorumLost();
     leaderlessTicks = leader == null ? leaderlessTicks + 1 : 0;
-    if (isQuorumLost() && !wasQuorumLost && findOtherMajority().isPresent()) {
+    // Another client of this process may have seen a revision that the leader contradicts.
+    if (leader != null && !isAdmitted(leader)) {
       onLinkChanged();
     }
     publishProblem();
@@ -370,7 +364,7 @@ public final class ClusterConnections {
         onLinkChanged();
       }
     } else {
-      checkNewLeaders();
+      checkLeaders();
     }
   }
 
@@ -386,23 +380,23 @@ public final class ClusterConnections {
       onClose();
       return;
     }
-    selectCluster();
-    checkNewLeaders();
+    if (clusterId == null) {
+      selectCluster();
+    }
+    if (clusterId != null) {
+      followSuccessor();
+      checkLeaders();
+      acceptVerifiedLeaders();
+    }
     Topology topology = findNewestTopology();
     if (topology != null) {
       discoverMembers(topology);
     }
     connectedLinks = streamConnectedLinks().toList();
     leader = topology == null ? null : findLeader(topology);
-    if (topology != null && leader != null) {
+    if (leader != null) {
       leaderlessTicks = 0;
-      restoreDetector.recordLeader(
-          leader.getWelcome().clusterId(), topology, getAnswers().values());
-    } else if (topology == null && findOtherMajority().isPresent()) {
-      // The configured endpoints may be aliases of the advertised ones.
-      restoreDetector.getVoterEndpoints().stream()
-          .filter(endpoint -> !selector.endpoints().contains(endpoint))
-          .forEach(this::dialMember);
+      var _ = tryRecordRevision(leader, 0); // An idle client keeps up with the epochs.
     }
     publishProblem();
     updateRevokedNames();
@@ -425,26 +419,19 @@ public final class ClusterConnections {
   }
 
   private void selectCluster() {
-    UUID currentId = clusterId;
-    if (currentId != null && streamClusterLinks().findAny().isPresent()) {
-      findOtherMajority()
-          .filter(id -> isQuorumLost() && restoreDetector.isReplacedBy(currentId, id, getAnswers()))
-          .ifPresent(this::switchCluster);
+    Map<Endpoint, Welcome> answers = getAnswers();
+    if (answers.isEmpty()) {
       return;
     }
-    Map<Endpoint, Welcome> answers = getAnswers();
     Optional<UUID> selectedId = selector.selectByMajority(answers);
     boolean hasTriedEndpoints =
         selectionTicks >= SELECTION_TIMEOUT_TICKS
             || configuredLinks.stream().noneMatch(NodeLink::isFirstDialPending);
-    if (selectedId.isEmpty() && clusterId == null && hasTriedEndpoints) {
+    if (selectedId.isEmpty() && hasTriedEndpoints) {
       selector.listOtherMembers(answers).forEach(this::dialMember);
       selectedId = selector.selectCluster(answers);
     }
-    selectedId
-        .filter(selector.listClusterIds(answers)::contains)
-        .filter(id -> !(hasUnresponsiveNode() && restoreDetector.hasCoexisted(id)))
-        .ifPresent(this::switchCluster);
+    selectedId.ifPresent(this::bindCluster);
   }
 
   /** Returns whether a node of the client's cluster may be only paused or partitioned. */
@@ -452,25 +439,73 @@ public final class ClusterConnections {
     return streamLinks().anyMatch(link -> link.hasUnresponsiveNode(clusterId));
   }
 
-  /** Returns the cluster of most configured endpoints, unless it is the client's. */
-  private Optional<UUID> findOtherMajority() {
-    return selector.selectByMajority(getAnswers()).filter(id -> !id.equals(clusterId));
+  private void followSuccessor() {
+    if (leader != null) {
+      return;
+    }
+    for (RpcConnection connection : streamConnections().filter(this::isSuccessor).toList()) {
+      UUID successorId = connection.getWelcome().clusterId();
+      if (verifier.findVerifiedTopology(connection) != null
+          && getClusterState(successorId).tryRecordRevision(connection.getHistory(), 0)) {
+        LOGGER.info("Following cluster {}, which was recovered from {}", successorId, clusterId);
+        bindCluster(successorId);
+        return;
+      }
+    }
   }
 
-  private void switchCluster(UUID selectedId) {
-    if (clusterId != null) {
-      LOGGER.warn("Cluster {} has been replaced by cluster {}", clusterId, selectedId);
-    }
+  private void bindCluster(UUID selectedId) {
+    clusterState = getClusterState(selectedId);
     clusterId = selectedId;
-    inheritedFloor = Math.max(getRevisionFloor(), fence.getProbedRevision());
-    revisionFloor = context.getConfig().revisionFloors().apply(selectedId);
-    fence = new TermFence(this::onLinkChanged);
-    restoreDetector = new RestoreDetector();
+    acceptedTerm = 0;
     discoveryDeadlineNanos = context.getNanoTime() + DISCOVERY_TIMEOUT_NANOS;
   }
 
-  private void checkNewLeaders() {
-    streamClusterLinks().toList().forEach(link -> fence.checkNewLeader(link, revisionFloor));
+  private ClusterState getClusterState(UUID id) {
+    return context.getConfig().processHistory().getClusterState(id);
+  }
+
+  /** Another cluster is checked only for want of a leader, since it may be a successor. */
+  private void checkLeaders() {
+    for (RpcConnection connection : streamConnections().toList()) {
+      Topology topology = connection.getTopology();
+      boolean isOwnCluster = isOwnCluster(connection);
+      if (isOwnCluster
+          ? topology.term() > acceptedTerm
+              || topology.leaderId() == connection.getWelcome().nodeId()
+          : leader == null) {
+        verifier.checkLeader(connection, isOwnCluster);
+      }
+    }
+  }
+
+  private void acceptVerifiedLeaders() {
+    for (RpcConnection connection : streamConnections().toList()) {
+      Topology verified = verifier.findVerifiedTopology(connection);
+      if (verified != null && verified.term() > acceptedTerm && tryRecordRevision(connection, 0)) {
+        acceptedTerm = verified.term();
+        acceptedLeaderId = verified.leaderId();
+      }
+    }
+  }
+
+  /** A second leader of the accepted term is in a copy of the cluster. */
+  private boolean isAdmitted(RpcConnection connection) {
+    Topology topology = connection.getTopology();
+    return isOwnCluster(connection)
+        && (topology.leaderId() == 0
+            ? topology.term() >= acceptedTerm
+            : topology.term() == acceptedTerm && topology.leaderId() == acceptedLeaderId)
+        && verifier.findMismatch(connection) == null
+        && clusterState.findConflict(connection.getHistory()) == null;
+  }
+
+  private boolean isOwnCluster(RpcConnection connection) {
+    return connection.getWelcome().clusterId().equals(clusterId);
+  }
+
+  private boolean isSuccessor(RpcConnection connection) {
+    return clusterId != null && connection.getHistory().predecessorIds().contains(clusterId);
   }
 
   private Map<Endpoint, Welcome> getAnswers() {
@@ -503,7 +538,9 @@ public final class ClusterConnections {
     for (NodeLink link : connectedLinks) {
       Topology own = link.getTopology();
       boolean hasSteppedDown = own.term() >= newest.term() && own.leaderId() != link.getNodeId();
-      if (link.getNodeId() == newest.leaderId() && !hasSteppedDown) {
+      if (link.getNodeId() == newest.leaderId()
+          && !hasSteppedDown
+          && verifier.hasResult(link.getConnection())) {
         return link.getConnection();
       }
     }
@@ -579,11 +616,12 @@ public final class ClusterConnections {
     return Stream.concat(configuredLinks.stream(), discoveredLinks.values().stream());
   }
 
-  /** Returns whether {@code link} is connected to another cluster or to a fenced node. */
+  private Stream<RpcConnection> streamConnections() {
+    return streamLinks().filter(link -> link.getClusterId() != null).map(NodeLink::getConnection);
+  }
+
   private boolean isIgnored(NodeLink link) {
-    UUID reportedId = link.getClusterId();
-    return reportedId != null
-        && !(reportedId.equals(clusterId) && fence.isAdmitted(link.getTopology(), reportedId));
+    return link.getClusterId() != null && !isAdmitted(link.getConnection());
   }
 
   private Stream<NodeLink> streamConnectedLinks() {

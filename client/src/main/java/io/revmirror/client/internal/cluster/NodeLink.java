@@ -10,6 +10,7 @@ import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.Futures;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.cluster.ClusterHistory;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.cluster.RevokedIdentities;
 import io.revmirror.protocol.cluster.Topology;
@@ -175,6 +176,8 @@ public final class NodeLink implements RpcListener {
       source.push(message);
     } else if (message instanceof RevokedIdentities revoked) {
       revokedNames = revoked.names();
+      changeHandler.run();
+    } else if (message instanceof ClusterHistory) {
       changeHandler.run();
     } else if (message instanceof Topology pushed) {
       setTopology(pushed);

@@ -3,14 +3,12 @@ package io.revmirror.client.internal.commit;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.commit.Admission;
 import io.revmirror.protocol.commit.CommitRequest;
-import io.revmirror.protocol.rpc.RpcConnection;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +26,6 @@ final class ClientSession {
       TransactionId transactionId, TransactionFuture<?> callResult, boolean isAnnounced) {}
 
   private final long sessionId;
-  private final UUID clusterId;
 
   /** The attempts above the watermark, each with what to run if the leader defers it. */
   private final LinkedHashMap<Long, Runnable> openSequences = new LinkedHashMap<>();
@@ -43,26 +40,21 @@ final class ClientSession {
   private long unknownCount;
   private boolean isExpired;
 
-  ClientSession(long sessionId, UUID clusterId) {
+  ClientSession(long sessionId) {
     this.sessionId = sessionId;
-    this.clusterId = clusterId;
   }
 
   /**
    * Returns whether new attempts may use this session. One with many unknown outcomes is left as it
    * is, since the store keeps its outcomes for 24 hours anyway.
    */
-  boolean isUsableWith(RpcConnection leader) {
-    return !isExpired && belongsTo(leader) && hasRoomForUnknownOutcomes();
+  boolean isUsable() {
+    return !isExpired && hasRoomForUnknownOutcomes();
   }
 
   boolean hasRoomForUnknownOutcomes() {
     return unresolvedSequences.size() < MAX_UNRESOLVED_SEQUENCES
         && unknownCount < MAX_UNKNOWN_COUNT;
-  }
-
-  boolean belongsTo(RpcConnection connection) {
-    return clusterId.equals(connection.getWelcome().clusterId());
   }
 
   void markExpired() {

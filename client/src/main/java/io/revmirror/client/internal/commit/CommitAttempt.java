@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 final class CommitAttempt extends LeaderCall<AttemptResult> {
   private record Registration(ClientSession session, TransactionId transactionId) {}
 
-  private final LongSupplier revisionFloor;
+  private final LongSupplier minReadRevision;
   private final LongSupplier nanoClock;
   private final SessionOpener sessionOpener;
   private final StreamedOutcomes streamedOutcomes;
@@ -68,7 +68,7 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
       CommitSubmission submission,
       CompletableFuture<AttemptResult> future) {
     super(context, cluster, submission.deadlineNanos(), future);
-    this.revisionFloor = cluster::getRevisionFloor;
+    this.minReadRevision = cluster::getMinReadRevision;
     this.nanoClock = context::getNanoTime;
     this.sessionOpener = sessionOpener;
     this.streamedOutcomes = streamedOutcomes;
@@ -91,9 +91,7 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
     if (current == null || isAnnouncing) {
       return;
     }
-    if (!current.session().belongsTo(leader)) {
-      abort(Failures.fromCode(ErrorCode.UNAVAILABLE, "the cluster has been replaced"));
-    } else if (mayCommit) {
+    if (mayCommit) {
       sendResolve(leader, current.transactionId());
     } else {
       sendCommit(leader, current.session(), current.transactionId());
@@ -128,7 +126,7 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
     if (session == null) {
       return;
     }
-    minRevision = revisionFloor.getAsLong();
+    minRevision = minReadRevision.getAsLong();
     registration = new Registration(session, session.beginAttempt(slots::onDeferred));
     if (idAnnouncer != null) {
       isAnnouncing = true;

@@ -10,6 +10,8 @@ import io.revmirror.client.internal.Futures;
 import io.revmirror.client.internal.cluster.ClusterConnections;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.commit.Committed;
+import io.revmirror.protocol.commit.Resolved;
 import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.rpc.RpcException;
 import java.util.concurrent.CompletableFuture;
@@ -156,11 +158,26 @@ abstract class LeaderCall<T> {
             return;
           }
           pendingLeader = null;
-          if (failure == null) {
-            onReply.accept(requireNonNull(reply));
-          } else {
+          if (failure != null) {
             onFailure.accept(RpcException.from(failure));
+          } else if (cluster.tryRecordRevision(leader, getRevision(requireNonNull(reply)))) {
+            onReply.accept(reply);
+          } else {
+            onFailure.accept(
+                new RpcException(
+                    ErrorCode.UNAVAILABLE,
+                    RpcException.Delivery.POSSIBLY_SENT,
+                    "the reply of " + leader.getEndpoint() + " belongs to another history"));
           }
         });
+  }
+
+  /** Returns the committed revision that {@code reply} reports, or 0. */
+  private static long getRevision(Message reply) {
+    return switch (reply) {
+      case Committed committed -> committed.revision();
+      case Resolved resolved -> resolved.revision();
+      default -> 0;
+    };
   }
 }

@@ -56,7 +56,7 @@ final class SessionOpener {
    */
   @Nullable ClientSession getSession(RpcConnection leader) {
     if (session != null
-        && session.isUsableWith(leader)
+        && session.isUsable()
         && nanoClock.getAsLong() - lastActivityNanos <= MAX_IDLE_NANOS) {
       return session;
     }
@@ -64,7 +64,7 @@ final class SessionOpener {
       throw Failures.fromRpc(failure);
     }
     if (failure == null && !leader.equals(pendingLeader)) {
-      if (session != null && session.isUsableWith(leader)) {
+      if (session != null && session.isUsable()) {
         refreshSession(leader, session);
       } else {
         openSession(leader);
@@ -108,7 +108,7 @@ final class SessionOpener {
         LeaderCall.callLeader(leader, new OpenSession(), SessionOpened.class, Long.MAX_VALUE),
         reply -> {
           sessionConnection = leader;
-          session = new ClientSession(reply.sessionId(), leader.getWelcome().clusterId());
+          session = new ClientSession(reply.sessionId());
         },
         refusal -> failure = refusal);
   }

@@ -7,15 +7,12 @@ import java.util.concurrent.CompletableFuture;
 public interface ReadBackend {
 
   /** Returns the highest revision that this process has read or committed. */
-  long getRevisionFloor();
+  long getMinReadRevision();
 
-  void raiseRevisionFloor(long revision);
+  void raiseMinReadRevision(long revision);
 
-  /** Throws if a vouch is known to have lost {@code revision}. */
-  void requireNotLost(long revision);
-
-  /** Throws if the caller's {@code revision} is lost, or may also be that of a lost commit. */
-  void requireUnambiguous(long revision);
+  /** Throws if a caller's {@code minRevision} may be that of a commit which the store has lost. */
+  void requireKeptRevision(long minRevision);
 
   /** Returns whether the backend serves views, but none at {@code revision} yet. */
   boolean isBehind(long revision);
@@ -42,8 +39,12 @@ public interface ReadBackend {
   /** Completes once new views include every commit saved before this call, or fails. */
   CompletableFuture<?> waitUntilFresh();
 
-  /** Opens a view at {@code minRevision} or later, or throws. It does not wait for the store. */
-  SourceView openView(long minRevision);
+  /**
+   * Opens a view at {@code minRevision} or later, or throws. It does not wait for the store.
+   *
+   * @param requestedRevision the caller's own minimum, for {@link #requireKeptRevision}, or 0
+   */
+  SourceView openView(long minRevision, long requestedRevision);
 
   /** Returns whether {@link #openView} would now make its thread yield to the event loop. */
   default boolean isYieldNeeded() {

@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Sends read requests to store nodes. Thread-safe; futures complete on the event loop. */
@@ -59,10 +61,11 @@ final class ReadRouter {
 
   /** Sends the first request of a view to one node after another, until one answers. */
   <R extends Message> CompletableFuture<OpenedView<R>> openView(
-      long viewId, Message request, Class<R> replyType) {
+      long viewId, Message request, Class<R> replyType, ToLongFunction<R> revisionGetter) {
     return startOperation(
         future -> {
-          ViewOpening<R> opening = new ViewOpening<>(viewId, request, replyType, future);
+          ViewOpening<R> opening =
+              new ViewOpening<>(viewId, request, replyType, revisionGetter, future);
           openings.add(opening);
           Futures.addCallback(future, (_, _) -> openings.remove(opening));
           opening.advance();
@@ -129,6 +132,7 @@ final class ReadRouter {
     private final long viewId;
     private final Message request;
     private final Class<R> replyType;
+    private final ToLongFunction<R> revisionGetter;
     private final CompletableFuture<OpenedView<R>> future;
     private final long startNanos = context.getNanoTime();
     private final long deadlineNanos = startNanos + context.getConfig().readTimeoutNanos();
@@ -137,16 +141,24 @@ final class ReadRouter {
     private @Nullable RpcException lastFailure;
 
     ViewOpening(
-        long viewId, Message request, Class<R> replyType, CompletableFuture<OpenedView<R>> future) {
+        long viewId,
+        Message request,
+        Class<R> replyType,
+        ToLongFunction<R> revisionGetter,
+        CompletableFuture<OpenedView<R>> future) {
       this.viewId = viewId;
       this.request = request;
       this.replyType = replyType;
+      this.revisionGetter = revisionGetter;
       this.future = future;
     }
 
     void advance() {
       delayMonitor.recordRead(context.getNanoTime() - startNanos);
-      if (context.hasPassed(deadlineNanos)) {
+      RevmirrorException mismatch = cluster.findHistoryMismatch();
+      if (mismatch != null) {
+        future.completeExceptionally(mismatch);
+      } else if (context.hasPassed(deadlineNanos)) {
         future.completeExceptionally(createTimeoutFailure());
       } else if (pendingLinks.isEmpty() || (context.hasPassed(hedgeNanos) && !detectSlowLink())) {
         pendingLinks.forEach(NodeLink::markSuspected);
@@ -185,12 +197,14 @@ final class ReadRouter {
       pendingLinks.add(link);
       long sentNanos = context.getNanoTime();
       hedgeNanos = sentNanos + HEDGE_DELAY_NANOS;
+      LongPredicate readCheck = cluster.createReadCheck(connection);
       Futures.handleReply(
           connection.call(request, replyType, context.getConfig().readTimeoutNanos()),
           reply -> {
             pendingLinks.remove(link);
             delayMonitor.recordRead(context.getNanoTime() - sentNanos);
-            if (!cluster.isCurrent(connection)
+            if (future.isDone()
+                || !readCheck.test(revisionGetter.applyAsLong(reply))
                 || !future.complete(new OpenedView<>(connection, reply, sentNanos))) {
               connection.push(new CloseView(viewId));
             }

@@ -24,23 +24,18 @@ public final class RemoteBackend implements ReadBackend {
   }
 
   @Override
-  public long getRevisionFloor() {
-    return cluster.getRevisionFloor();
+  public long getMinReadRevision() {
+    return cluster.getMinReadRevision();
   }
 
   @Override
-  public void raiseRevisionFloor(long revision) {
-    cluster.raiseRevisionFloor(revision);
+  public void raiseMinReadRevision(long revision) {
+    cluster.raiseMinReadRevision(revision);
   }
 
   @Override
-  public void requireNotLost(long revision) {
-    cluster.requireNotLost(revision);
-  }
-
-  @Override
-  public void requireUnambiguous(long revision) {
-    cluster.requireUnambiguous(revision);
+  public void requireKeptRevision(long minRevision) {
+    cluster.requireKeptRevision(minRevision);
   }
 
   @Override
@@ -59,8 +54,8 @@ public final class RemoteBackend implements ReadBackend {
   }
 
   @Override
-  public SourceView openView(long minRevision) {
-    return createView(minRevision);
+  public SourceView openView(long minRevision, long requestedRevision) {
+    return createView(minRevision, requestedRevision);
   }
 
   @Override
@@ -74,7 +69,7 @@ public final class RemoteBackend implements ReadBackend {
    */
   void checkStaleness(long viewRevision, long openedNanos) {
     if (exceedsStalenessBound(openedNanos)) {
-      try (RemoteView current = createView(viewRevision)) {
+      try (RemoteView current = createView(viewRevision, 0)) {
         if (current.getRevision() != viewRevision
             || exceedsStalenessBound(current.getOpenedNanos())) {
           throw StalenessBound.createStaleFailure(viewRevision);
@@ -84,18 +79,19 @@ public final class RemoteBackend implements ReadBackend {
   }
 
   /** Receives the revision of a view before any of its data is returned. */
-  void acceptRevision(long revision, long minRevision) {
-    requireNotLost(minRevision);
+  void acceptRevision(long revision, long minRevision, long requestedRevision) {
+    requireKeptRevision(requestedRevision);
     if (revision < minRevision) {
       throw Failures.fromCode(
           ErrorCode.FUTURE_REVISION,
           "minRevision " + minRevision + " is above the store's revision " + revision);
     }
-    raiseRevisionFloor(revision);
+    raiseMinReadRevision(revision);
   }
 
-  private RemoteView createView(long minRevision) {
-    return new RemoteView(this, router, lastViewId.incrementAndGet(), minRevision);
+  private RemoteView createView(long minRevision, long requestedRevision) {
+    return new RemoteView(
+        this, router, lastViewId.incrementAndGet(), minRevision, requestedRevision);
   }
 
   private boolean exceedsStalenessBound(long openedNanos) {

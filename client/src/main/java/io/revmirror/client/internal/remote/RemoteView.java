@@ -48,6 +48,7 @@ final class RemoteView implements SourceView {
   private final ReadRouter router;
   private final long viewId;
   private final long minRevision;
+  private final long requestedRevision;
 
   /** The first rows read. A read-modify-write needs them again, to keep unknown JSON members. */
   private final Map<ByteBuffer, StoredRow> cachedRows = new HashMap<>();
@@ -62,11 +63,17 @@ final class RemoteView implements SourceView {
   private long openedNanos;
   private boolean isClosed;
 
-  RemoteView(RemoteBackend backend, ReadRouter router, long viewId, long minRevision) {
+  RemoteView(
+      RemoteBackend backend,
+      ReadRouter router,
+      long viewId,
+      long minRevision,
+      long requestedRevision) {
     this.backend = backend;
     this.router = router;
     this.viewId = viewId;
     this.minRevision = minRevision;
+    this.requestedRevision = requestedRevision;
   }
 
   @Override
@@ -213,10 +220,10 @@ final class RemoteView implements SourceView {
     requireOpen();
     if (connection == null) {
       ReadRouter.OpenedView<R> opened =
-          Futures.joinFuture(router.openView(viewId, request, replyType));
+          Futures.joinFuture(router.openView(viewId, request, replyType, revisionGetter));
       connection = opened.connection();
       long openedRevision = revisionGetter.applyAsLong(opened.reply());
-      backend.acceptRevision(openedRevision, minRevision);
+      backend.acceptRevision(openedRevision, minRevision, requestedRevision);
       openedNanos = opened.sentNanos();
       revision = openedRevision;
       return opened.reply();

@@ -141,12 +141,6 @@ public final class Replica {
     }
   }
 
-  /** Forgets the probes whose revisions have not arrived, because the store may have lost those. */
-  public void discardPendingProbes() {
-    context.checkLoopThread();
-    pendingProbes.clear();
-  }
-
   /** Refuses new views at once, and completes when the open ones have ended or expired. */
   public CompletableFuture<?> retireEngine() {
     Engine retired = detachEngine();
@@ -185,7 +179,7 @@ public final class Replica {
     while (!pendingProbes.isEmpty()
         && pendingProbes.getFirst().reply().revision() <= current.getRevision()) {
       AnsweredProbe probe = pendingProbes.removeFirst();
-      // A reply below appliedRevision means that the store has lost commits, as after `vouch`.
+      // A cached copy is above the reply if the store lost commits before this process started.
       ProbeReply actual =
           digestHistory.findState(Math.max(probe.reply().revision(), probe.appliedRevision()));
       if (probe.reply().equals(actual)) {

@@ -57,23 +57,18 @@ public final class ReplicaBackend implements ReadBackend {
   }
 
   @Override
-  public long getRevisionFloor() {
-    return cluster.getRevisionFloor();
+  public long getMinReadRevision() {
+    return cluster.getMinReadRevision();
   }
 
   @Override
-  public void raiseRevisionFloor(long revision) {
-    cluster.raiseRevisionFloor(revision);
+  public void raiseMinReadRevision(long revision) {
+    cluster.raiseMinReadRevision(revision);
   }
 
   @Override
-  public void requireNotLost(long revision) {
-    cluster.requireNotLost(revision);
-  }
-
-  @Override
-  public void requireUnambiguous(long revision) {
-    cluster.requireUnambiguous(revision);
+  public void requireKeptRevision(long minRevision) {
+    cluster.requireKeptRevision(minRevision);
   }
 
   @Override
@@ -107,7 +102,7 @@ public final class ReplicaBackend implements ReadBackend {
   }
 
   @Override
-  public SourceView openView(long minRevision) {
+  public SourceView openView(long minRevision, long requestedRevision) {
     // The confirmation is loaded before the view is opened, so the view includes its revision.
     Confirmation confirmation = replica.getConfirmation();
     long nowNanos = context.getNanoTime();
@@ -119,7 +114,6 @@ public final class ReplicaBackend implements ReadBackend {
     if (confirmation == null || !confirmation.isFreshAt(nowNanos)) {
       throw waiters.createRefusal();
     }
-    requireNotLost(minRevision);
     EngineView view;
     try {
       view = confirmation.engine().openView();
@@ -131,7 +125,14 @@ public final class ReplicaBackend implements ReadBackend {
       view.close();
       throw createBehindFailure(revision, minRevision);
     }
-    cluster.raiseRevisionFloor(revision);
+    // The engine has reached minRevision, so the ranges below it are known.
+    try {
+      requireKeptRevision(requestedRevision);
+    } catch (RevmirrorException e) {
+      view.close();
+      throw e;
+    }
+    cluster.raiseMinReadRevision(revision);
     return new ReplicaView(this, view, confirmation);
   }
 
@@ -162,7 +163,7 @@ public final class ReplicaBackend implements ReadBackend {
         && cluster.getProblem().isEmpty();
   }
 
-  /** A later probe vouches for a view only if the view includes the revision of that probe. */
+  /** A later probe confirms a view only if the view includes the revision of that probe. */
   private void checkNewerConfirmation(Confirmation captured, long viewRevision, long nowNanos) {
     Confirmation latest = replica.getConfirmation();
     if (latest == null

@@ -135,6 +135,10 @@ public final class ReplicaWaiters {
     if (context.isClosed()) {
       return context.createClosedFailure();
     }
+    RevmirrorException mismatch = cluster.findHistoryMismatch();
+    if (mismatch != null) {
+      return mismatch;
+    }
     long nowNanos = context.getNanoTime();
     MirrorState state = replica.getState(nowNanos);
     String description =
@@ -169,7 +173,12 @@ public final class ReplicaWaiters {
       waiter.future().complete(null);
     }
     for (Waiter waiter :
-        removeWaiters(freshnessWaiters, isExpired.or(_ -> cluster.findAccessFailure() != null))) {
+        removeWaiters(
+            freshnessWaiters,
+            isExpired.or(
+                _ ->
+                    cluster.findAccessFailure() != null
+                        || cluster.findHistoryMismatch() != null))) {
       boolean isLeaderless = !context.isClosed() && cluster.getLeader() == null;
       waiter
           .future()

@@ -104,6 +104,13 @@ final class EngineLoader {
     }
   }
 
+  /** Makes the next {@link #updateCache} write a snapshot, which has the current cluster id. */
+  void restartCache() {
+    if (cacheWriter != null) {
+      cacheWriter.stopLog();
+    }
+  }
+
   /** Call it in each tick in which {@code engine} serves. */
   void updateCache(Engine engine, UUID clusterId) {
     if (cacheWriter != null) {
@@ -193,9 +200,7 @@ final class EngineLoader {
   }
 
   private CompletableFuture<Engine> downloadEngine(UUID clusterId) {
-    if (cacheWriter != null) {
-      cacheWriter.stopLog();
-    }
+    restartCache();
     Hello hello = Hello.forClient(clusterId, context.getConfig().clientName());
     DownloadOptions options =
         new DownloadOptions(

@@ -43,7 +43,7 @@ final class FloorReporter {
    * Raises the floor only after a serving copy has {@code revision}, so that no read waits for it.
    */
   void answerRequest(RpcConnection connection, long revision, ReplicaWaiters waiters) {
-    if (cluster.isCurrent(connection)) {
+    if (cluster.isCurrent(connection) && cluster.tryRecordRevision(connection, revision)) {
       Futures.addCallback(
           waiters.waitForRevision(new StreamDemand(revision, 0), /* isPending= */ false),
           (_, _) -> context.getLoop().execute(() -> reportFloor(connection, revision)));
@@ -57,8 +57,8 @@ final class FloorReporter {
 
   private void reportFloor(RpcConnection connection, long revision) {
     if (cluster.isCurrent(connection)) {
-      cluster.raiseRevisionFloor(revision);
-      connection.push(new FloorReport(holderId, cluster.getRevisionFloor()));
+      cluster.raiseMinReadRevision(revision);
+      connection.push(new FloorReport(holderId, cluster.getMinReadRevision()));
     }
   }
 }

@@ -21,7 +21,6 @@ import io.revmirror.protocol.Message;
 import io.revmirror.protocol.propagation.FloorRequest;
 import io.revmirror.protocol.read.Probe;
 import io.revmirror.protocol.read.ProbeReply;
-import io.revmirror.protocol.read.SkippedRange;
 import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.rpc.RpcException;
 import io.revmirror.protocol.runtime.RuntimeThreadGroup;
@@ -41,7 +40,7 @@ import org.slf4j.LoggerFactory;
  * no copy --load--> catching up --probe satisfied--> serving
  *    ^                   |                              |
  *    +-------------------+------------------------------+
- *      history compacted, content diverged, or cluster replaced
+ *      history compacted, or content diverged
  * </pre>
  */
 public final class MirrorSync
@@ -65,7 +64,6 @@ public final class MirrorSync
 
   private CompletableFuture<?> previousStep = CompletableFuture.allOf();
   private long nextLoadNanos;
-  private long vouchCount;
 
   public MirrorSync(ClientContext context, ClusterConnections cluster, RetainedState state) {
     this.state = state;
@@ -201,13 +199,9 @@ public final class MirrorSync
 
   @Override
   public void onPublished(ChangeBatch batch) {
-    if (batch.skipsRevisions()) {
-      cluster.recordSkippedRange(
-          new SkippedRange(batch.getBaseRevision(), batch.getFirstRevision()));
-    }
     waiters.releaseRevisionWaiters();
     for (BatchSubscriber subscriber : state.subscribers) {
-      cluster.raiseRevisionFloor(batch.getRevision());
+      cluster.raiseMinReadRevision(batch.getRevision());
       subscriber.onBatch(batch, replica.getCatalog());
     }
   }
@@ -252,11 +246,7 @@ public final class MirrorSync
   }
 
   private void onProbeAnswered(AnsweredProbe probe) {
-    if (probe.reply().revision() < state.minServedRevision) {
-      waiters.setSyncProblem(
-          "the store was replaced by cluster %s, which is at revision %d, but this process has seen revision %d; restore a backup or restart the process"
-              .formatted(state.loadedClusterId, probe.reply().revision(), state.minServedRevision));
-    } else if (!context.isClosed()) {
+    if (!context.isClosed()) {
       replica.addProbe(probe);
     }
   }
@@ -306,29 +296,21 @@ public final class MirrorSync
             .whenCompleteAsync((_, _) -> replica.closeEngine(), context.getLoop()));
   }
 
-  /** Discards the copy of a replaced history, and starts a load if there is no copy. */
+  /** Moves the copy to a recovered cluster, and starts a load if there is no copy. */
   private void reconcileCopy() {
     context.checkLoopThread();
     UUID clusterId = cluster.getClusterId();
     if (clusterId == null || context.isClosed() || context.hasFailed()) {
       return;
     }
-    if (vouchCount != cluster.getVouchCount()) {
-      vouchCount = cluster.getVouchCount();
-      replica.discardPendingProbes();
-    }
     if (replica.getEngine() == null && state.intactEngine != null) {
       replica.installEngine(state.intactEngine);
     }
     if (replica.getEngine() != null) {
       if (!clusterId.equals(state.loadedClusterId)) {
-        state.minServedRevision = Math.max(state.minServedRevision, replica.getRevision());
-        discardCopy();
-      } else if (cluster.hasLostCommits()
-          && replica.getState(context.getNanoTime()) == MirrorState.STALE) {
-        LOGGER.error(
-            "Discarding the mirror's copy: {}", cluster.createNoQuorumFailure().getMessage());
-        discardCopy();
+        state.loadedClusterId = clusterId;
+        loader.restartCache();
+        follower.disconnect();
       }
     } else if (previousStep.isDone()
         && cluster.isDiscoveryComplete()

@@ -11,8 +11,8 @@ import io.revmirror.protocol.read.Probe;
 import io.revmirror.protocol.read.ProbeReply;
 import io.revmirror.protocol.rpc.RpcConnection;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
 /**
@@ -100,11 +100,11 @@ final class Prober {
     long sequence = lastSentSequence;
     long sentNanos = context.getNanoTime();
     Probe probe = probeFactory.get();
-    BooleanSupplier isReplyCurrent = cluster.createReplyCheck(connection);
+    LongPredicate readCheck = cluster.createReadCheck(connection);
     Futures.addCallback(
         connection.call(probe, ProbeReply.class, PROBE_TIMEOUT_NANOS),
         (reply, _) -> {
-          if (reply != null && isReplyCurrent.getAsBoolean()) {
+          if (reply != null && readCheck.test(reply.revision())) {
             onAnswered(
                 connection, new AnsweredProbe(sequence, sentNanos, probe.appliedRevision(), reply));
           }
@@ -113,7 +113,6 @@ final class Prober {
 
   private void onAnswered(RpcConnection connection, AnsweredProbe probe) {
     context.checkLoopThread();
-    cluster.recordProbe(probe.reply().revision());
     boolean isFromSource = connection.equals(follower.getConnection());
     boolean isNewest = probe.sequence() > lastAnsweredSequence;
     if (isFromSource) {

@@ -20,9 +20,6 @@ public final class RetainedState {
   // The rest belongs to the current loop.
   @Nullable UUID loadedClusterId;
 
-  /** The last revision of a replaced cluster, below which its successor is not served (P5). */
-  long minServedRevision;
-
   /** Null while the engine is modified, and therefore after a modification has thrown. */
   @Nullable Engine intactEngine;
 

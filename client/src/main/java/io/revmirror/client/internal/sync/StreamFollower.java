@@ -180,6 +180,7 @@ final class StreamFollower implements RpcListener {
                 // A batch that cannot be applied discards the engine.
                 reply.batches().stream()
                     .takeWhile(_ -> engine.equals(replica.getEngine()))
+                    .takeWhile(batch -> cluster.tryRecordRevision(connection, batch.getRevision()))
                     .forEach(burst::addBatch);
                 burst.flushBatches();
               }
@@ -222,7 +223,7 @@ final class StreamFollower implements RpcListener {
       case CompressedBatchFrame frame ->
           frame.batches().forEach(batch -> receiveBatch(connection, batch));
       case FloorRequest(long revision) -> observer.onFloorRequested(connection, revision);
-      case Topology topology -> onTopologyChanged(source.link(), topology);
+      case Topology topology -> source.link().expectTopology(topology);
       case Failure failure ->
           onStreamFailed(
               connection,
@@ -239,17 +240,13 @@ final class StreamFollower implements RpcListener {
     }
   }
 
-  /** Batches after a vouch wait for a new subscription, which needs the check of its leader. */
-  private void onTopologyChanged(NodeLink link, Topology topology) {
-    link.expectTopology(topology);
-    if (cluster.followsUnacceptedVouch(topology)) {
-      disconnect();
-    }
-  }
-
   private void receiveBatch(RpcConnection connection, ChangeBatch batch) {
     // An earlier batch of the same frame may have ended the subscription.
     if (source == null || !source.connection().equals(connection)) {
+      return;
+    }
+    if (!cluster.tryRecordRevision(connection, batch.getRevision())) {
+      abandonSource(source, "its history contradicts what this process has seen");
       return;
     }
     source.monitor().onBatch(batch.getRevision());

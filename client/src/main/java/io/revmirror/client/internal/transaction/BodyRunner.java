@@ -77,12 +77,9 @@ final class BodyRunner<T extends @Nullable Object> {
     }
     if (buffer.isReadOnly()) {
       long revision = buffer.getRevision();
-      // A store client may have learned of a vouch only while it opened the view.
-      runner.backend.requireUnambiguous(options.getMinRevision());
       buffer.checkStaleness();
       return new BodyResult.ReadOnly<>(value, revision, unconfirmedRevision);
     }
-    runner.backend.requireUnambiguous(options.getMinRevision());
     long submissionNanos = runner.context.getNanoTime();
     long bodyNanos = submissionNanos - startNanos;
     deadline.recordBodyNanos(bodyNanos);
@@ -104,7 +101,7 @@ final class BodyRunner<T extends @Nullable Object> {
 
   /** A fresh view is not asked for its revision, which would cost a remote one a round trip. */
   private SourceView openView(long minViewRevision) {
-    SourceView view = runner.backend.openView(minViewRevision);
+    SourceView view = runner.backend.openView(minViewRevision, options.getMinRevision());
     unconfirmedRevision = isFresh ? 0 : view.getRevision();
     return view;
   }

@@ -112,7 +112,7 @@ final class TransactionRun<T extends @Nullable Object> {
   }
 
   private long getMinViewRevision() {
-    return Math.max(minRevision, runner.backend.getRevisionFloor());
+    return Math.max(minRevision, runner.backend.getMinReadRevision());
   }
 
   private void awaitAdmission() {
@@ -142,13 +142,6 @@ final class TransactionRun<T extends @Nullable Object> {
     enterState(new RunState.RunningBody<>());
     if (result.isDone()) {
       failRun(Failures.fromCode(ErrorCode.CLOSED, "the transaction was abandoned"));
-      return;
-    }
-    try {
-      runner.backend.requireUnambiguous(minRevision);
-      runner.backend.requireNotLost(minViewRevision);
-    } catch (RevmirrorException e) {
-      failRun(e);
       return;
     }
     trace.beginBody();
@@ -223,7 +216,7 @@ final class TransactionRun<T extends @Nullable Object> {
             deadline.deadlineNanos,
             slots,
             result,
-            () -> runner.backend.requireUnambiguous(minRevision),
+            () -> runner.backend.requireKeptRevision(minRevision),
             action == null ? null : id -> action.runAsync(id, executor));
     deadline.enforceOn(result, deadlineAbort);
     trace.beginAttempt();
@@ -327,7 +320,7 @@ final class TransactionRun<T extends @Nullable Object> {
   private void abortRun(RevmirrorException cause) {
     switch (state) {
       case RunState.Saved<T> saved -> {
-        runner.backend.raiseRevisionFloor(saved.result().revision());
+        runner.backend.raiseMinReadRevision(saved.result().revision());
         reportSaved(saved);
       }
       case RunState.Failed<T> failed -> reportFailure(failed.cause());

@@ -90,7 +90,7 @@ public final class TransactionRunner {
   CompletableFuture<?> makeVisible(long revision, long ownSessionId) {
     return backend
         .waitForOwnCommit(revision, ownSessionId)
-        .thenRun(() -> backend.raiseRevisionFloor(revision));
+        .thenRun(() -> backend.raiseMinReadRevision(revision));
   }
 
   synchronized void recordLatency(long latencyNanos) {

@@ -1,13 +1,8 @@
 package io.revmirror.client.internal.cluster;
 
-import io.revmirror.testkit.Machine;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.revmirror.client.internal.ScriptedCluster.CLUSTER_ID;
 import static io.revmirror.client.internal.ScriptedCluster.OTHER_CLUSTER_ID;
-import static io.revmirror.client.internal.ScriptedCluster.RESTORED_CLUSTER_ID;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.revmirror.client.internal.ScriptedCluster;
 import io.revmirror.client.internal.ScriptedNode;
@@ -21,14 +16,16 @@ import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.cluster.Welcome;
 import io.revmirror.protocol.commit.CommitWindow;
 import io.revmirror.protocol.read.DelayProbe;
-import io.revmirror.protocol.read.SkippedRange;
 import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.security.Identity;
 import io.revmirror.protocol.security.Role;
+import io.revmirror.testkit.Machine;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterConnectionsTest {
   @AutoClose private final ScriptedCluster cluster = new ScriptedCluster(3);
@@ -105,6 +102,20 @@ class ClusterConnectionsTest {
   }
 
   @Test
+  void doesNotReportNodesOfAnElectionAsIgnored() {
+    cluster.announceLeader(2, 2);
+    cluster.commitRow();
+    cluster.recordSeenRevision(2);
+    cluster.nodes.forEach(
+        node -> node.setFixedReply(DelayProbe.class, new Failure(ErrorCode.NO_QUORUM, "")));
+    cluster.getNode(1).announceLeader(1, 0);
+    cluster.nodes.subList(1, 3).forEach(node -> node.announceLeader(3, 3));
+    cluster.scheduler.runForMillis(3000);
+
+    assertThat(connections.getProblem()).contains("no leader").doesNotContain("ignored");
+  }
+
+  @Test
   void ignoresALeaderOfAnEarlierTerm() {
     RpcConnection deposed = connections.getLeader();
     cluster.getNode(2).announceLeader(2, 2);
@@ -115,68 +126,12 @@ class ClusterConnectionsTest {
 
     assertThat(connections.getLeader()).isNull();
     assertThat(connections.isCurrent(deposed)).isFalse();
-    assertThat(connections.getProblem()).contains("store1:7400 in term 1 is ignored after term 2");
+    assertThat(connections.getProblem())
+        .contains("store1:7400, the leader of term 1, is ignored after term 2");
   }
 
   @Test
-  void ignoresANewLeaderUntilItHasTheRevisionFloor() {
-    connections.raiseRevisionFloor(2);
-
-    cluster.announceLeader(2, 2);
-    cluster.scheduler.runForMillis(2100);
-    assertThat(connections.getLeader()).isNull();
-    assertThat(connections.hasLostCommits()).isTrue();
-
-    cluster.commitRow();
-    assertThat(getLeaderId()).isEqualTo(2);
-  }
-
-  @Test
-  void followsAnotherClusterOnlyOnceNoNodeOfTheFirstAnswers() {
-    connections.raiseRevisionFloor(7);
-    cluster.nodes.subList(1, 3).forEach(node -> node.restartInCluster(OTHER_CLUSTER_ID));
-    cluster.scheduler.runForMillis(3000);
-    assertThat(connections.getClusterId()).isEqualTo(CLUSTER_ID);
-    assertThat(connections.getEndpoints()).containsExactly(cluster.getNode(1).getEndpoint());
-
-    cluster.getNode(1).getMachine().killProcess();
-    cluster.runTwoTicks();
-    assertThat(connections.getClusterId()).isEqualTo(OTHER_CLUSTER_ID);
-    assertThat(connections.getRevisionFloor()).isEqualTo(7);
-  }
-
-  @Test
-  void followsAnotherClusterWhileAMinorityOfTheFirstAnswersWithoutALeader() {
-    connections.raiseRevisionFloor(7);
-    cluster.getNode(1).announceLeader(1, 0);
-    cluster.nodes.subList(1, 3).forEach(node -> node.restartInCluster(RESTORED_CLUSTER_ID));
-    cluster.getNode(2).announceLeader(1, 2);
-    cluster.getNode(3).announceLeader(1, 2);
-    cluster.scheduler.runForMillis(1800);
-    assertThat(connections.getClusterId()).isEqualTo(CLUSTER_ID);
-
-    cluster.scheduler.runForMillis(10_000);
-    assertThat(connections.getClusterId()).isEqualTo(RESTORED_CLUSTER_ID);
-    assertThat(getLeaderId()).isEqualTo(2);
-  }
-
-  @Test
-  void followsARestoreThatStartedBesideTheOldLeader() {
-    cluster.getNode(3).restartInCluster(RESTORED_CLUSTER_ID);
-    cluster.scheduler.runForMillis(3000);
-    cluster.getNode(1).announceLeader(1, 0);
-    cluster.getNode(2).restartInCluster(RESTORED_CLUSTER_ID);
-    cluster.nodes.subList(1, 3).forEach(node -> node.announceLeader(1, 2));
-    cluster.scheduler.runForMillis(10_000);
-
-    // A known issue: journal/bug-old-node-blocks-following-a-restore.md.
-    ExpectedFailure.assertFails(
-        RESTORED_CLUSTER_ID.toString(),
-        () -> assertThat(connections.getClusterId()).isEqualTo(RESTORED_CLUSTER_ID));
-  }
-
-  @Test
-  void staysWithAMinorityIfTheOtherClusterIsNotRestored() {
+  void staysWithAMinorityBesideAnotherCluster() {
     cluster.announceLeader(1, 0);
     cluster.nodes.subList(1, 3).forEach(node -> node.restartInCluster(OTHER_CLUSTER_ID));
     cluster.scheduler.runForMillis(10_000);
@@ -289,47 +244,6 @@ class ClusterConnectionsTest {
 
     assertThat(connections.findPeerRefusal(new Identity("peer", Role.READER, List.of())))
         .isNotNull();
-  }
-
-  @Test
-  void floorOfTheFormerClusterMayBeLostInTheRestoredOne() {
-    connections.raiseRevisionFloor(7);
-    cluster.nodes.forEach(node -> node.restartInCluster(OTHER_CLUSTER_ID));
-    cluster.scheduler.runForMillis(3000);
-    connections.recordSkippedRange(new SkippedRange(5, 100, new SkippedRange.Tail(5, 0, 0, false)));
-
-    connections.requireNotLost(connections.getRevisionFloor());
-    assertThatThrownBy(() -> connections.requireUnambiguous(7)).hasMessageContaining("revision 7");
-  }
-
-  @Test
-  void usesARestoredClusterOnlyOnceALeaderHasReportedItsRanges() {
-    cluster.announceLeader(1, 0);
-    cluster.nodes.forEach(node -> node.restartInCluster(RESTORED_CLUSTER_ID));
-    cluster.scheduler.runForMillis(3000);
-    assertThat(connections.getClusterId()).isEqualTo(RESTORED_CLUSTER_ID);
-    assertThat(connections.rankNodes(0)).isEmpty();
-
-    cluster.announceLeader(2, 2);
-    assertThat(connections.rankNodes(0)).hasSize(3);
-  }
-
-  @Test
-  void lateReplyOfTheFormerClusterDoesNotPreventFollowingARestore() {
-    DelayProbe reply = new DelayProbe(100, List.of(new SkippedRange(5, 100).toRestoredRange()));
-    for (ScriptedNode node : cluster.nodes) {
-      node.setFixedReply(DelayProbe.class, reply);
-      node.restartInCluster(RESTORED_CLUSTER_ID);
-    }
-    cluster.scheduler.runForMillis(3000);
-
-    connections.raiseRevisionFloor(7);
-    cluster.announceLeader(2, 2);
-
-    assertThat(getLeaderId()).isEqualTo(2);
-    connections.requireNotLost(connections.getRevisionFloor());
-    assertThatThrownBy(() -> connections.requireUnambiguous(7))
-        .hasMessageContaining("lacks revision 7");
   }
 
   @Test

@@ -2,7 +2,6 @@ package io.revmirror.client.internal.cluster;
 
 import static io.revmirror.client.internal.ScriptedCluster.CLUSTER_ID;
 import static io.revmirror.client.internal.ScriptedCluster.OTHER_CLUSTER_ID;
-import static io.revmirror.client.internal.ScriptedCluster.RESTORED_CLUSTER_ID;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -40,15 +39,15 @@ class SilentLinkTest {
   }
 
   @Test
-  void followsARestoreWhileTheFormerLeaderIsSilent() {
+  void followsARecoveryWhileTheFormerLeaderIsSilent() {
     makeUnreachable(cluster.getNode(1));
     for (ScriptedNode node : cluster.nodes.subList(1, 3)) {
       node.announceLeader(1, 2);
-      node.restartInCluster(RESTORED_CLUSTER_ID);
+      cluster.recoverNode(node);
     }
     cluster.scheduler.runForMillis(10_000);
 
-    assertThat(connections.getClusterId()).isEqualTo(RESTORED_CLUSTER_ID);
+    assertThat(connections.getClusterId()).isEqualTo(OTHER_CLUSTER_ID);
   }
 
   @Test

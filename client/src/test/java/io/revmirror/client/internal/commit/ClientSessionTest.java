@@ -8,7 +8,6 @@ import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.Conflict;
 import io.revmirror.protocol.commit.RetryTiming;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -17,7 +16,7 @@ class ClientSessionTest {
       new CommitPayload(
           0, List.of(), List.of(), false, false, List.of(), List.of(), 0, RetryTiming.UNKNOWN, "");
 
-  private final ClientSession session = new ClientSession(7, new UUID(0, 1));
+  private final ClientSession session = new ClientSession(7);
   private final TransactionId first = session.beginAttempt(() -> {});
   private final TransactionId second = session.beginAttempt(() -> {});
 

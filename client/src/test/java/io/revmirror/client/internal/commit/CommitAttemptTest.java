@@ -27,6 +27,7 @@ import io.revmirror.protocol.commit.Resolved;
 import io.revmirror.protocol.commit.RetryTiming;
 import io.revmirror.protocol.commit.SessionOpened;
 import io.revmirror.protocol.commit.Write;
+import io.revmirror.protocol.read.DelayProbe;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
@@ -169,15 +170,25 @@ class CommitAttemptTest {
     submitAttempt(null);
 
     cluster.nodes.forEach(node -> node.restartInCluster(ScriptedCluster.OTHER_CLUSTER_ID));
-    cluster.runTwoTicks();
+    cluster.scheduler.runForMillis(11_000);
 
-    assertOutcomeUnknown("the cluster has been replaced");
+    assertOutcomeUnknown("CLUSTER_MISMATCH");
     assertThat(cluster.getMessages(ResolveRequest.class)).isEmpty();
   }
 
   @Test
+  void resolvesInARecoveredCluster() {
+    submitAttempt(null);
+
+    cluster.nodes.forEach(cluster::recoverNode);
+    cluster.scheduler.runForMillis(500);
+
+    assertThat(cluster.getMessages(ResolveRequest.class)).hasSize(1);
+  }
+
+  @Test
   void doesNotReportACommitBelowTheRevisionFloorAsSaved() {
-    cluster.connections.raiseRevisionFloor(9);
+    cluster.connections.raiseMinReadRevision(9);
     submitAttempt(null);
 
     sendReply(1, CommitRequest.class, new Committed(5));
@@ -349,6 +360,7 @@ class CommitAttemptTest {
 
   @Test
   void idleSessionIsRefreshedBeforeAnIdIsAnnounced() {
+    cluster.nodes.forEach(node -> node.setFixedReply(DelayProbe.class, new DelayProbe(5)));
     CompletableFuture<TransactionId> announcedId = submitAttemptInIdleSession();
     sendReply(1, CommitRequest.class, new Failure(ErrorCode.OUTCOME_UNKNOWN, ""));
     cluster.announceLeader(2, 2);

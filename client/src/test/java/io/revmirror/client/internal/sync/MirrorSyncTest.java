@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.revmirror.client.MirrorState;
 import io.revmirror.client.internal.ScriptedCluster;
@@ -14,12 +15,10 @@ import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.cluster.ClusterHistory;
 import io.revmirror.protocol.cluster.Hello;
-import io.revmirror.protocol.cluster.Topology;
-import io.revmirror.protocol.read.DelayProbe;
 import io.revmirror.protocol.read.Probe;
 import io.revmirror.protocol.read.ProbeReply;
-import io.revmirror.protocol.read.SkippedRange;
 import io.revmirror.protocol.snapshot.ManifestRequest;
 import io.revmirror.protocol.stream.Subscribe;
 import java.util.ArrayList;
@@ -30,7 +29,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MirrorSyncTest implements BatchSubscriber {
@@ -102,76 +100,62 @@ class MirrorSyncTest implements BatchSubscriber {
     assertState(MirrorState.STALE, 2);
   }
 
-  @Test
-  void probeOfARevisionThatAVouchLostDoesNotBlockLaterProbes() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void halfOpenLinkAdmitsNoStreamOfAFork(boolean isStreamReopened) {
     cluster.startClient();
-    setProbeReply(new ProbeReply(3, 0, 0));
-    cluster.scheduler.runForMillis(300);
+    cluster.recordSeenRevision(3);
 
-    setProbeReply(null);
-    cluster.announceLeader(Topology.TERMS_PER_VOUCH, 1);
+    announceLeaderWithHalfOpenLinks(2, isStreamReopened);
+    for (ScriptedNode node : cluster.nodes) {
+      node.announceHistory(ClusterHistory.EMPTY.withEpoch(new ClusterHistory.Epoch(1, 2)));
+      node.commitRow();
+      node.commitRow();
+    }
     cluster.scheduler.runForMillis(3000);
-    assertState(MirrorState.READY, 2);
 
+    assertState(MirrorState.STALE, 2);
+    assertThat(events).containsExactly("reload 2");
+    assertThat(cluster.connections.getMinReadRevision()).isEqualTo(3);
+    assertThatThrownBy(() -> sync.createBackend().openView(0, 0))
+        .hasMessageContaining("the store lacks the commit of revision 3");
+  }
+
+  @Test
+  void keepsItsCopyAcrossARecovery() {
+    cluster.startClient();
+
+    cluster.nodes.forEach(cluster::recoverNode);
+    cluster.scheduler.runForMillis(1000);
     cluster.commitRow();
-    assertState(MirrorState.READY, 3);
+
+    assertState(MirrorState.READY, 1001);
+    assertThat(events).containsExactly("reload 2", "batch 1000", "batch 1001");
     assertThat(sync.getStatistics().reloadCount()).isZero();
   }
 
   @Test
-  void probeOfALostRevisionIsNotComparedWithTheHistoryAfterTheVouch() {
+  void doesNotFollowARecoveryThatLostAProbedRevision() {
     cluster.startClient();
     setProbeReply(new ProbeReply(3, 0, 0));
     cluster.scheduler.runForMillis(300);
 
-    setProbeReply(new Failure(ErrorCode.NO_QUORUM, ""));
-    cluster.announceLeader(Topology.TERMS_PER_VOUCH, 1);
-    cluster.commitRow();
     setProbeReply(null);
-    cluster.scheduler.runForMillis(1000);
+    cluster.nodes.forEach(cluster::recoverNode);
+    cluster.scheduler.runForMillis(3000);
 
-    assertState(MirrorState.READY, 3);
+    assertState(MirrorState.STALE, 2);
+    assertThat(events).containsExactly("reload 2");
     assertThat(sync.getStatistics().digestMismatchCount()).isZero();
-  }
-
-  @Test
-  void listenerDoesNotRaiseAFloorThatAVouchHasLost() {
-    cluster.startClient();
-    cluster.connections.raiseRevisionFloor(3);
-
-    cluster.nodes.forEach(node -> node.commitRowAt(1000));
-    cluster.commitRow();
-
-    assertThat(events).contains("batch 1001");
-    assertThat(cluster.connections.getRevisionFloor()).isEqualTo(3);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void halfOpenLinkAdmitsNoStreamAfterAVouchHasLostTheFloor(boolean isStreamReopened) {
+  void keepsServingWithHalfOpenLinksIfNothingIsLost(boolean isStreamReopened) {
     cluster.startClient();
-    cluster.connections.raiseRevisionFloor(3);
-    SkippedRange.Tail tail = new SkippedRange.Tail(2, 1, Topology.TERMS_PER_VOUCH, false);
-    DelayProbe reply = new DelayProbe(1000, List.of(new SkippedRange(2, 1000, tail)));
-    cluster.nodes.forEach(node -> node.setFixedReply(DelayProbe.class, reply));
+    cluster.recordSeenRevision(2);
 
-    announceLeaderWithHalfOpenLinks(Topology.TERMS_PER_VOUCH, isStreamReopened);
-    cluster.nodes.forEach(node -> node.commitRowAt(1000));
-    cluster.scheduler.runForMillis(2500);
-
-    assertThat(sync.getStatistics().state()).isNotEqualTo(MirrorState.READY);
-    assertThat(events).containsExactly("reload 2");
-    assertThat(cluster.connections.createNoQuorumFailure())
-        .hasMessageContaining("a vouch has lost the commit of revision 3");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
-  void keepsServingWithHalfOpenLinksIfNothingIsLost(boolean isVouch, boolean isStreamReopened) {
-    cluster.startClient();
-    cluster.connections.raiseRevisionFloor(2);
-
-    announceLeaderWithHalfOpenLinks(isVouch ? Topology.TERMS_PER_VOUCH : 2, isStreamReopened);
+    announceLeaderWithHalfOpenLinks(2, isStreamReopened);
     cluster.commitRow();
 
     assertStaysReady(SECONDS.toNanos(10));
@@ -220,22 +204,24 @@ class MirrorSyncTest implements BatchSubscriber {
   void reloadsAfterItsHistoryIsCompacted() {
     cluster.startClient();
 
-    for (ScriptedNode node : cluster.nodes) {
-      node.setFixedReply(Subscribe.class, new Failure(ErrorCode.COMPACTED, ""));
-      node.restartInCluster(ScriptedCluster.CLUSTER_ID);
-    }
+    compactHistory();
 
     assertReloadStarts();
     assertThat(sync.getStatistics().digestMismatchCount()).isZero();
   }
 
   @Test
-  void reloadsAfterTheClusterIsReplaced() {
+  void keepsItsCopyWhileAnotherClusterAnswers() {
     cluster.startClient();
 
     cluster.nodes.forEach(node -> node.restartInCluster(ScriptedCluster.OTHER_CLUSTER_ID));
+    cluster.scheduler.runForMillis(10_000);
+    assertState(MirrorState.STALE, 2);
 
-    assertReloadStarts();
+    cluster.nodes.forEach(node -> node.restartInCluster(ScriptedCluster.CLUSTER_ID));
+    cluster.scheduler.runForMillis(1000);
+    assertState(MirrorState.READY, 2);
+    assertThat(sync.getStatistics().reloadCount()).isZero();
   }
 
   @ParameterizedTest
@@ -249,7 +235,7 @@ class MirrorSyncTest implements BatchSubscriber {
       var _ = oldEngine.openView();
     }
 
-    cluster.nodes.forEach(node -> node.restartInCluster(ScriptedCluster.OTHER_CLUSTER_ID));
+    compactHistory();
 
     assertThat(
             cluster.scheduler.runUntil(
@@ -292,6 +278,13 @@ class MirrorSyncTest implements BatchSubscriber {
         node.closeStreams();
       }
       node.announceLeader(term, 1);
+    }
+  }
+
+  private void compactHistory() {
+    for (ScriptedNode node : cluster.nodes) {
+      node.setFixedReply(Subscribe.class, new Failure(ErrorCode.COMPACTED, ""));
+      node.restartInCluster(ScriptedCluster.CLUSTER_ID);
     }
   }
 

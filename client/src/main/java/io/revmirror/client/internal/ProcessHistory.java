@@ -1,0 +1,142 @@
+package io.revmirror.client.internal;
+
+import io.revmirror.client.RevisionFloor;
+import io.revmirror.protocol.cluster.ClusterHistory;
+import io.revmirror.protocol.read.SkippedRange;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.WeakHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the clients of one process have seen of each cluster (P5, P12). Thread-safe.
+ *
+ * <p>An event loop passes every revision through {@link ClusterState#tryRecordRevision} before it
+ * applies or returns the data of that revision. So a history is adopted only if it has all data
+ * that any thread can reach, and reads need no check of their own.
+ */
+public final class ProcessHistory {
+  private static final Map<RevisionFloor, ProcessHistory> PROCESSES = new WeakHashMap<>();
+
+  /** Its monitor guards all states, because a successor checks and closes its predecessors. */
+  private final Map<UUID, ClusterState> statesById = new HashMap<>();
+
+  public static synchronized ProcessHistory forProcess(RevisionFloor process) {
+    return PROCESSES.computeIfAbsent(process, _ -> new ProcessHistory());
+  }
+
+  public ClusterState getClusterState(UUID clusterId) {
+    synchronized (statesById) {
+      return statesById.computeIfAbsent(clusterId, _ -> new ClusterState());
+    }
+  }
+
+  /** The part that concerns one cluster id. */
+  public final class ClusterState {
+    /** The highest revision that the application has read or committed. */
+    private final AtomicLong minReadRevision = new AtomicLong();
+
+    /** Covers every revision up to {@code seenRevision}. */
+    private volatile ClusterHistory history = ClusterHistory.EMPTY;
+
+    /** The highest revision that a node has sent to this process. */
+    private volatile long seenRevision;
+
+    private boolean hasSuccessor;
+
+    private ClusterState() {}
+
+    public long getMinReadRevision() {
+      return minReadRevision.get();
+    }
+
+    /** Only the first caller with a new revision writes to shared memory. */
+    public void raiseMinReadRevision(long revision) {
+      if (revision > minReadRevision.get()) {
+        minReadRevision.accumulateAndGet(revision, Math::max);
+      }
+    }
+
+    public long getSeenRevision() {
+      return seenRevision;
+    }
+
+    public ClusterHistory getHistory() {
+      return history;
+    }
+
+    /**
+     * Records that a node with the history {@code reported} has sent {@code revision}. Returns
+     * false, and records nothing, if either contradicts what the process has seen.
+     */
+    public boolean tryRecordRevision(ClusterHistory reported, long revision) {
+      synchronized (statesById) {
+        if (findConflict(reported) != null) {
+          return false;
+        }
+        if (!reported.isPrefixOf(history)) {
+          history = reported;
+          reported.predecessorIds().forEach(id -> continueFrom(getClusterState(id)));
+        } else if (revision > history.findLastCommonRevision(reported)) {
+          return false;
+        }
+        seenRevision = Math.max(seenRevision, revision);
+        return true;
+      }
+    }
+
+    /** Returns why {@code reported} cannot continue what the process has seen, or null. */
+    public @Nullable String findConflict(ClusterHistory reported) {
+      synchronized (statesById) {
+        if (hasSuccessor) {
+          return "this process has followed a recovery of that cluster";
+        }
+        if (reported.isPrefixOf(history)) {
+          return null;
+        }
+        for (UUID predecessorId : reported.predecessorIds()) {
+          ClusterState predecessor = getClusterState(predecessorId);
+          if (!history.predecessorIds().contains(predecessorId)
+              && !predecessor.isKeptIn(reported)) {
+            return predecessor.describeLoss(reported);
+          }
+        }
+        return isKeptIn(reported) ? null : describeLoss(reported);
+      }
+    }
+
+    private boolean isKeptIn(ClusterHistory reported) {
+      List<SkippedRange> newRanges =
+          reported.skippedRanges().stream().skip(history.skippedRanges().size()).toList();
+      // A cluster has no epochs until all of its nodes run 0.6.0.
+      return seenRevision <= history.findLastCommonRevision(reported)
+          && !SkippedRange.isLost(seenRevision, newRanges)
+          && (history.getEpochCount() > 0 || !SkippedRange.isAmbiguous(seenRevision, newRanges));
+    }
+
+    private String describeLoss(ClusterHistory reported) {
+      return history.findLastCommonRevision(reported) == 0
+          ? "the store cannot confirm revision %d, which this process saw over %d elections ago"
+              .formatted(seenRevision, ClusterHistory.MAX_EPOCH_COUNT)
+          : ProcessHistory.describeLoss(seenRevision);
+    }
+
+    private void continueFrom(ClusterState predecessor) {
+      if (!predecessor.hasSuccessor) {
+        predecessor.hasSuccessor = true;
+        seenRevision = Math.max(seenRevision, predecessor.seenRevision);
+        raiseMinReadRevision(predecessor.seenRevision);
+        // A mirror of the predecessor may still hold a read permit.
+        predecessor.raiseMinReadRevision(history.skippedRanges().getLast().beforeRevision());
+      }
+    }
+  }
+
+  public static String describeLoss(long seenRevision) {
+    return "the store lacks the commit of revision %d, which this process has seen"
+        .formatted(seenRevision);
+  }
+}
