@@ -1,6 +1,7 @@
 package io.revmirror.cli.server;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -20,7 +21,10 @@ import io.revmirror.cli.monitoring.MonitoringServer;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.Table;
 import io.revmirror.client.admin.AdminClient;
-import io.revmirror.engine.ExpectedFailure;
+import io.revmirror.engine.EngineView;
+import io.revmirror.engine.model.IndexField;
+import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.engine.model.Keys;
 import io.revmirror.etcd.EtcdServer;
 import io.revmirror.etcd.api.KVGrpc;
 import io.revmirror.etcd.api.PutRequest;
@@ -33,7 +37,11 @@ import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.admin.NodeStatus;
+import io.revmirror.protocol.admin.StatusRequest;
 import io.revmirror.protocol.cluster.Hello;
+import io.revmirror.protocol.read.GetReply;
+import io.revmirror.protocol.read.GetRequest;
 import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.rpc.RpcListener;
 import io.revmirror.protocol.runtime.Environment;
@@ -41,14 +49,23 @@ import io.revmirror.protocol.runtime.SystemEnvironment;
 import io.revmirror.protocol.security.Identity;
 import io.revmirror.protocol.security.Role;
 import io.revmirror.protocol.security.TlsConfig;
+import io.revmirror.protocol.snapshot.ChunkRequest;
+import io.revmirror.protocol.snapshot.ManifestReply;
 import io.revmirror.protocol.snapshot.ManifestRequest;
+import io.revmirror.protocol.stream.BatchFrame;
+import io.revmirror.protocol.stream.FetchReply;
+import io.revmirror.protocol.stream.FetchRequest;
 import io.revmirror.protocol.stream.Subscribe;
 import io.revmirror.server.embedded.EmbeddedCluster;
 import io.revmirror.server.service.StoreService;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -175,7 +192,6 @@ class IdentityRevocationTest {
   void nodeThatIsBehindNeitherWritesNorReadsForTheIdentity() {
     blockFollowerCoreLoop();
     revokeWriter();
-    await().atMost(TIMEOUT).until(follower::isLagging);
 
     assertThatThrownBy(
             () ->
@@ -208,18 +224,111 @@ class IdentityRevocationTest {
   }
 
   @Test
-  void nodeThatIsCutOffRefusesASubscription() {
-    follower.openLinearizableView().join().close();
+  void nodeThatMissesTheRevocationSendsNoHistoryOnceItHasReturned() {
+    putRows(1, "secret");
     try (Environment client = SystemEnvironment.create(writerTls)) {
       RpcConnection connection = connectToFollower(client);
+      assertThat(call(connection, new FetchRequest(1))).isNotEqualTo(new FetchReply(List.of()));
       blockFollowerCoreLoop();
       revokeWriter();
 
-      Message reply =
-          connection.call(new Subscribe(1, 0, Subscribe.Mode.REPLICA), TIMEOUT.toNanos()).join();
+      assertThat(call(connection, new FetchRequest(1))).isEqualTo(new FetchReply(List.of()));
+      for (Message request :
+          List.of(
+              new Subscribe(1, 0, Subscribe.Mode.REPLICA),
+              new ManifestRequest(0, 0),
+              new ChunkRequest(2, 0, 0, true, 0, false))) {
+        assertThat(call(connection, request))
+            .isInstanceOfSatisfying(
+                Failure.class,
+                failure -> assertThat(failure.message()).endsWith("may lack a revocation"));
+      }
+    }
+  }
 
-      ExpectedFailure.assertFails(
-          "Subscribed", () -> assertThat(reply).isInstanceOf(Failure.class));
+  @Test
+  void nodeWithoutAMajoritySendsRowsOnlyToOtherNodes() throws Exception {
+    putRows(1, "secret");
+    try (StoreClient admin = connectAdmin()) {
+      admin.createIndex(IndexSpec.of("failing", "", IndexField.ofJson("/a")));
+    }
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () ->
+                follower.getStatus().join().indexes().stream()
+                    .anyMatch(index -> index.failure().contains("row-0")));
+    GetRequest get = new GetRequest(1, Keys.fromString("row-0"));
+    try (Environment client = SystemEnvironment.create(writerTls);
+        Environment node = SystemEnvironment.create(nodeTls)) {
+      RpcConnection connection = connectToFollower(client);
+      long revision = ((GetReply) call(connection, get)).revision();
+      stopOtherNodes();
+
+      assertThat(call(connection, get)).isInstanceOf(Failure.class);
+      assertThatThrownBy(this::waitForEarlierCalls).hasMessageStartingWith("UNAVAILABLE");
+      assertThat(
+              ((NodeStatus) call(connection, new StatusRequest())).indexes().getFirst().failure())
+          .isEmpty();
+      assertThat(call(connectToFollower(node), new ManifestRequest(0, 0)))
+          .isInstanceOf(ManifestReply.class);
+
+      startOtherNodes();
+      await()
+          .atMost(TIMEOUT)
+          .until(
+              () ->
+                  call(connection, get) instanceof GetReply reply && reply.revision() == revision);
+    }
+  }
+
+  @Test
+  void backlogOfAStreamAndAWatchWaitsForAMajority() throws Exception {
+    int rowCount = 48;
+    BlockingClientCall<WatchRequest, WatchResponse> watch =
+        WatchGrpc.newBlockingV2Stub(channel).watch();
+    watch.write(
+        WatchRequest.newBuilder()
+            .setCreateRequest(
+                WatchCreateRequest.newBuilder()
+                    .setKey(ByteString.copyFromUtf8("row-"))
+                    .setRangeEnd(ByteString.copyFromUtf8("row.")))
+            .build());
+    assertThat(watch.read(1, MINUTES).getCreated()).isTrue();
+    AtomicLong streamRevision = new AtomicLong();
+    try (Environment client = SystemEnvironment.create(writerTls)) {
+      RpcConnection connection =
+          connectToFollower(
+              client,
+              new RpcListener() {
+                @Override
+                public void onPush(RpcConnection source, Message push) {
+                  if (push instanceof BatchFrame frame) {
+                    streamRevision.set(frame.batch().getRevision());
+                  }
+                }
+              });
+      call(connection, new Subscribe(1, 0, Subscribe.Mode.WATCH));
+      connection.setReadEnabled(false);
+      long lastRevision = putRows(rowCount, "x".repeat(1_000_000));
+      stopOtherNodes();
+
+      connection.setReadEnabled(true);
+      AtomicInteger eventCount = new AtomicInteger();
+      assertThatThrownBy(
+              () -> {
+                while (eventCount.get() < rowCount) {
+                  eventCount.addAndGet(watch.read(2, SECONDS).getEventsCount());
+                }
+              })
+          .isInstanceOf(TimeoutException.class);
+      assertThat(streamRevision).hasValueLessThan(lastRevision);
+
+      startOtherNodes();
+      while (eventCount.get() < rowCount) {
+        eventCount.addAndGet(watch.read(1, MINUTES).getEventsCount());
+      }
+      await().atMost(TIMEOUT).until(() -> streamRevision.get() == lastRevision);
     }
   }
 
@@ -272,14 +381,46 @@ class IdentityRevocationTest {
             });
   }
 
+  private static Message call(RpcConnection connection, Message request) {
+    return connection.call(request, TIMEOUT.toNanos()).join();
+  }
+
+  /** Returns the last revision, which the follower has applied. */
+  private long putRows(int rowCount, String value) {
+    try (StoreClient admin = connectAdmin()) {
+      IntStream.range(0, rowCount)
+          .forEach(index -> admin.put(Table.ofStrings("row-"), Integer.toString(index), value));
+    }
+    try (EngineView view = follower.openLinearizableView().join()) {
+      return view.getRevision();
+    }
+  }
+
+  private void stopOtherNodes() {
+    IntStream.of(1, 2, 3).filter(id -> id != follower.getNodeId()).forEach(cluster::stopNode);
+    await().atMost(TIMEOUT).until(() -> !cluster.getNode(follower.getNodeId()).isReady());
+  }
+
+  private void startOtherNodes() throws IOException {
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      if (nodeId != follower.getNodeId()) {
+        cluster.startNode(nodeId);
+      }
+    }
+  }
+
   private RpcConnection connectToFollower(Environment client) {
+    return connectToFollower(client, RpcListener.NONE);
+  }
+
+  private RpcConnection connectToFollower(Environment client, RpcListener listener) {
     return RpcConnection.connect(
             client.getNetwork(),
             client.createEventLoop("raw-client"),
             cluster.getEndpoints().get(follower.getNodeId() - 1),
             Hello.forClient(null, ""),
             TIMEOUT.toNanos(),
-            RpcListener.NONE)
+            listener)
         .join();
   }
 

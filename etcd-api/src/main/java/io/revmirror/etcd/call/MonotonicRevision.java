@@ -3,7 +3,6 @@ package io.revmirror.etcd.call;
 import io.revmirror.engine.EngineView;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.security.Identity;
-import io.revmirror.server.consensus.FailureReplies;
 import io.revmirror.server.service.StoreService;
 import io.revmirror.server.validation.CommitException;
 import java.util.concurrent.CompletableFuture;
@@ -62,21 +61,11 @@ public final class MonotonicRevision {
   }
 
   /**
-   * Like {@link #getLocalRevision}, before rows are sent to {@code identity}. A node that lags
-   * behind a reachable leader may lack the revocation of a certificate, so it first catches up.
+   * Like {@link #getLocalRevision}, before rows are sent to {@code identity}. A node that may lack
+   * the revocation of a certificate first catches up with a majority.
    */
   public CompletableFuture<Long> getRevisionForRows(Identity identity) {
-    if (identity.equals(Identity.LOOPBACK)
-        || !store.isLagging()
-        || store.getTopology().leaderId() == 0) {
-      return getLocalRevision();
-    }
-    return getLinearizableRevision()
-        .exceptionallyCompose(
-            error ->
-                FailureReplies.fromException(error).code() == ErrorCode.NO_QUORUM
-                    ? getLocalRevision()
-                    : CompletableFuture.failedFuture(error));
+    return store.findRowRefusal(identity) == null ? getLocalRevision() : getLinearizableRevision();
   }
 
   /** Opens a view at or above {@link #getRevisionForRows}. The caller closes it. */

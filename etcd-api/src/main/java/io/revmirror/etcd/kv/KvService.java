@@ -28,11 +28,13 @@ import io.revmirror.etcd.call.EtcdErrors;
 import io.revmirror.etcd.call.EtcdMessages;
 import io.revmirror.etcd.call.MonotonicRevision;
 import io.revmirror.etcd.call.UnaryResponder;
+import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.security.Role;
 import io.revmirror.server.service.StoreService;
 import io.revmirror.server.validation.AmbiguousRevisionException;
 import io.revmirror.server.validation.CommitDraft;
+import io.revmirror.server.validation.CommitException;
 import io.revmirror.server.validation.CostLimitException;
 import io.revmirror.server.validation.CostMeter;
 import java.time.Duration;
@@ -297,6 +299,10 @@ public final class KvService implements BindableService {
               .executeTransaction(request)
               .setHeader(EtcdMessages.createHeader(store, view.getRevision()))
               .build();
+      Failure refusal = store.findRowRefusal(caller.identity());
+      if (refusal != null) {
+        throw new CommitException(refusal.code(), refusal.message());
+      }
       if (response.getSerializedSize() > SMALL_RESPONSE_BYTES) {
         responder.requireCapacity(caller.clientId(), response.getSerializedSize());
       }

@@ -17,6 +17,7 @@ import io.revmirror.etcd.call.EtcdErrors;
 import io.revmirror.etcd.call.EtcdMessages;
 import io.revmirror.etcd.call.Http2Call;
 import io.revmirror.protocol.Failure;
+import io.revmirror.server.service.RowGate;
 import io.revmirror.server.service.StoreService;
 import java.util.HashMap;
 import java.util.List;
@@ -47,6 +48,7 @@ final class WatchStream implements StreamObserver<WatchRequest> {
   private final Http2Call transport;
   private final Caller caller;
   private final ResponseSender sender;
+  private final RowGate rowGate;
   private final WatcherGroup synced;
   private final WatcherGroup unsynced;
   private final Map<Long, Watcher> watchersById = new HashMap<>();
@@ -74,6 +76,8 @@ final class WatchStream implements StreamObserver<WatchRequest> {
     sender =
         new ResponseSender(
             context, transport, caller.identity(), () -> runOnLoop(this::resumeSending));
+    rowGate =
+        new RowGate(store, caller.identity(), context.loop(), _ -> runGuarded(this::resumeSending));
     synced = new WatcherGroup(context, this, sender);
     unsynced = new WatcherGroup(context, this, sender);
     sendOrder = List.of(synced, unsynced);
@@ -120,6 +124,11 @@ final class WatchStream implements StreamObserver<WatchRequest> {
     sendOrder = sendOrder.reversed();
     sendOrder.forEach(WatcherGroup::resumeSending);
     onGroupAdvanced();
+  }
+
+  /** After false, {@link #resumeSending} follows or the stream ends. */
+  boolean canSendRows() {
+    return rowGate.isOpen();
   }
 
   void onGroupAdvanced() {

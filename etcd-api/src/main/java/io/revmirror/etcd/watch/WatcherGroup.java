@@ -154,7 +154,7 @@ final class WatcherGroup implements BatchSubscriber {
     if (!isReady && stallTimer == null) {
       stallTimer = context.loop().schedule(STALL_TIMEOUT_NANOS, this::closeSubscription);
     }
-    return isReady && !isWaitingForView;
+    return isReady && !isWaitingForView && stream.canSendRows();
   }
 
   private void sendPendingRows() {

@@ -30,6 +30,10 @@ public record IndexStatus(
         0);
   }
 
+  public IndexStatus withoutFailure() {
+    return new IndexStatus(name, state, indexedRowCount, coveredRowCount, "", entryCount);
+  }
+
   IndexStatus withEntryCount(long count) {
     return new IndexStatus(name, state, indexedRowCount, coveredRowCount, failure, count);
   }

@@ -10,6 +10,7 @@ import io.revmirror.protocol.Success;
 import io.revmirror.protocol.admin.RevocationRequest;
 import io.revmirror.protocol.admin.SafeToStopRequest;
 import io.revmirror.protocol.cluster.Member;
+import io.revmirror.protocol.cluster.RevokedIdentities;
 import io.revmirror.raft.RaftNode;
 import io.revmirror.raft.RefusedException;
 import io.revmirror.raft.model.LogPosition;
@@ -33,6 +34,13 @@ import org.jspecify.annotations.Nullable;
 final class MembershipOperations {
   private static final int MAX_REVOKED_COUNT = 1024;
   private static final int MAX_NAME_LENGTH = 256;
+
+  /**
+   * Outlasts every list that lacks a new revocation, plus 2.5% for clocks that run at different
+   * rates.
+   */
+  private static final long REVOCATION_DELAY_NANOS = RevokedIdentities.VALIDITY_NANOS * 41 / 40;
+
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
 
   /** Covers a redial and the second of samples after which a node reports the new link. */
@@ -147,7 +155,11 @@ final class MembershipOperations {
         "the change of identity '" + name + "'",
         membership -> membership.revokedNames().contains(name) == request.revoked(),
         new LogPosition(index, raft.getTerm()),
-        receiver);
+        reply -> {
+          long delayNanos =
+              request.revoked() && reply instanceof Success ? REVOCATION_DELAY_NANOS : 0;
+          driver.getContext().coreLoop().schedule(delayNanos, () -> receiver.accept(reply));
+        });
   }
 
   private void replyWhenApplied(

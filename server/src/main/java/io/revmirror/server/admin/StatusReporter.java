@@ -96,6 +96,8 @@ final class StatusReporter {
         .map(CertificateStatus::warning)
         .filter(warning -> !warning.isEmpty())
         .ifPresent(details::add);
+    // Hot entries and index failures quote rows; see StoreService.findRowRefusal.
+    boolean mayQuoteRows = isReady || certificate.isEmpty();
     return new NodeStatus(
         driver.getContext().clusterId(),
         driver.getContext().getNodeId(),
@@ -117,8 +119,9 @@ final class StatusReporter {
         mirrorSupplier.get(),
         view.getCatalog().definitions().stream()
             .map(index -> IndexStatuses.createStatus(view, index))
+            .map(index -> mayQuoteRows ? index : index.withoutFailure())
             .toList(),
-        driver.getLeadership().hasPipeline()
+        mayQuoteRows && driver.getLeadership().hasPipeline()
             ? driver.getLeadership().requirePipeline().getHotEntries()
             : List.of(),
         createLogStatus(view.getRevision()),

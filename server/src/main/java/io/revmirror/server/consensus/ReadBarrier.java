@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
+import io.revmirror.protocol.cluster.RevokedIdentities;
 import io.revmirror.raft.RaftNode;
 import io.revmirror.raft.RaftOutput;
 import java.util.ArrayDeque;
@@ -42,7 +43,7 @@ public final class ReadBarrier {
     this.raft = raft;
     this.drainScheduler = drainScheduler;
     nextReadinessCheckNanos = context.getNanoTime();
-    lastCurrentNanos = nextReadinessCheckNanos - TIMEOUT_NANOS;
+    lastCurrentNanos = nextReadinessCheckNanos - RevokedIdentities.VALIDITY_NANOS;
   }
 
   /** Thread-safe. Calls exactly one of the callbacks on the core loop, unless the node stops. */
@@ -50,9 +51,9 @@ public final class ReadBarrier {
     context.coreLoop().execute(() -> startRead(onCurrent, onFailure));
   }
 
-  /** Thread-safe. Returns whether a read that began within the timeout has succeeded. */
+  /** Thread-safe. Returns whether a read that began in the last 2 s has succeeded. */
   public boolean isCurrent() {
-    return context.getNanoTime() - lastCurrentNanos < TIMEOUT_NANOS;
+    return context.getNanoTime() - lastCurrentNanos < RevokedIdentities.VALIDITY_NANOS;
   }
 
   /**
@@ -76,8 +77,10 @@ public final class ReadBarrier {
           new ConfirmedRead(unconfirmedReads.removeFirst(), confirmation.index()));
     }
     while (!confirmedReads.isEmpty() && confirmedReads.getFirst().index() <= publishedIndex) {
+      Read read = confirmedReads.removeFirst().read();
       hasCaughtUp = true;
-      confirmedReads.removeFirst().read().onCurrent().run();
+      lastCurrentNanos = read.deadlineNanos() - TIMEOUT_NANOS;
+      read.onCurrent().run();
     }
   }
 
@@ -104,7 +107,7 @@ public final class ReadBarrier {
     }
     if (raft.isVerified() && nowNanos - nextReadinessCheckNanos >= 0) {
       nextReadinessCheckNanos = nowNanos + READINESS_INTERVAL_NANOS;
-      startRead(() -> lastCurrentNanos = nowNanos, _ -> {});
+      startRead(() -> {}, _ -> {});
     }
   }
 

@@ -57,6 +57,7 @@ final class ClientConnection {
   private final InFlightRequests inFlight;
   private final WindowAdvertiser window;
   private final AccessPolicy accessPolicy;
+  private final RowGate rowGate;
   private final ConnectionViews views;
   private final ConnectionTimeline timeline = new ConnectionTimeline();
   private final RequestFence fence;
@@ -80,9 +81,16 @@ final class ClientConnection {
     probes = new ProbeTracker(store, connection, clientName, this::addStreamDemand);
     dispatcher = store.getCommitDispatcher();
     accessPolicy = new AccessPolicy(connection.getIdentity(), store::getCatalog);
+    rowGate =
+        new RowGate(
+            store, connection.getIdentity(), connection.getEventLoop(), this::onConfirmationEnded);
     views =
         new ConnectionViews(
-            store::openLinearizableView, store.getReadExecutor(clientId), connection);
+            store::openLinearizableView,
+            store.getReadExecutor(clientId),
+            connection,
+            rowGate::isOpen,
+            this::findRowRefusal);
   }
 
   /** Sends what a client needs after the handshake. */
@@ -161,6 +169,13 @@ final class ClientConnection {
     }
   }
 
+  private void onConfirmationEnded(@Nullable Failure failure) {
+    if (failure != null) {
+      views.failWaitingRequests(failure);
+    }
+    resumeWriting();
+  }
+
   void releaseResources() {
     connection.getEventLoop().checkThread();
     probes.recordDisconnection();
@@ -183,12 +198,12 @@ final class ClientConnection {
             });
   }
 
-  /** Closes the connection of a revoked identity, and tells a possible mirror whom to refuse. */
+  /** Closes the connection of a revoked identity, and tells any other client whom to refuse. */
   private void applyRevocations() {
     List<String> names = raft.getRevokedNames();
     if (!isAuthorized()) {
       connection.close();
-    } else if (!names.equals(pushedRevokedNames) && connection.getIdentity().canReadAll()) {
+    } else if (!names.equals(pushedRevokedNames)) {
       pushedRevokedNames = names;
       connection.send(Connection.PUSH_REQUEST_ID, new RevokedIdentities(names));
     }
@@ -198,9 +213,13 @@ final class ClientConnection {
     return !raft.isRevoked(connection.getIdentity());
   }
 
-  /** Until it has caught up, a node may lack the revocation of a client certificate. */
-  private boolean canServeCopy() {
-    return connection.getIdentity().hasRole(Role.NODE) ? raft.isVerified() : store.hasCaughtUp();
+  /** Thread-safe. */
+  private @Nullable Failure findRowRefusal() {
+    return store.findRowRefusal(connection.getIdentity());
+  }
+
+  private @Nullable Failure findHistoryRefusal() {
+    return raft.isVerified() ? findRowRefusal() : store.createRecoveringException().toFailure();
   }
 
   /** Thread-safe. */
@@ -278,9 +297,9 @@ final class ClientConnection {
    * A client that does not read its replies gets no batches, which bounds what is queued for it.
    */
   private void sendRecentBatches(long requestId, FetchRequest fetch) {
-    int maxBytes = canServeCopy() && connection.isWritable() ? FetchReply.MAX_BYTES : 0;
+    int maxBytes = connection.isWritable() ? FetchReply.MAX_BYTES : 0;
     List<ChangeBatch> batches = store.getFeed().listRecentBatches(fetch.revision(), maxBytes);
-    connection.send(requestId, new FetchReply(isAuthorized() ? batches : List.of()));
+    connection.send(requestId, new FetchReply(findHistoryRefusal() == null ? batches : List.of()));
   }
 
   private ProbeReply createProbeReply() {
@@ -291,6 +310,7 @@ final class ClientConnection {
 
   /** A fresh read may be waiting, so the batches that satisfy the probe go out with the reply. */
   private void sendProbeReply(ProbeReply reply, Consumer<Message> receiver) {
+    applyRevocations(); // The reply confirms the list that precedes it.
     addStreamDemand(new StreamDemand(reply.revision(), 0));
     receiver.accept(reply);
   }
@@ -304,29 +324,24 @@ final class ClientConnection {
 
   private void startStream(long requestId, Subscribe subscribe) {
     closeSubscription();
-    if (canServeCopy()) {
-      subscription =
-          store.getFeed().subscribe(connection, requestId, subscribe, this::isAuthorized);
+    Failure refusal = findHistoryRefusal();
+    if (refusal == null) {
+      subscription = store.getFeed().subscribe(connection, requestId, subscribe, rowGate::isOpen);
       subscription.setDeliveryListener(
           revision -> timeline.recordDelivery(revision, getNanoTime()));
     } else {
-      refuseWhileRecovering(requestId);
+      connection.send(requestId, refusal);
     }
   }
 
   /**
-   * A recovering node still serves other nodes, because a cold start may depend on its checkpoint.
+   * A node without a majority still serves other nodes, which may need its checkpoint to form one.
    */
   private void serveSnapshot(long requestId, SnapshotRequest request) {
-    if (canServeCopy() || connection.getIdentity().hasRole(Role.NODE)) {
-      raft.getSnapshotService().handleRequest(connection, requestId, request);
-    } else {
-      refuseWhileRecovering(requestId);
-    }
-  }
-
-  private void refuseWhileRecovering(long requestId) {
-    connection.send(requestId, store.createRecoveringException().toFailure());
+    boolean isNode = connection.getIdentity().hasRole(Role.NODE);
+    raft.getSnapshotService()
+        .handleRequest(
+            connection, requestId, request, isNode ? () -> null : this::findHistoryRefusal);
   }
 
   private void closeSubscription() {

@@ -1,5 +1,7 @@
 package io.revmirror.server.service;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.disk.DiskTasks;
 import io.revmirror.protocol.ErrorCode;
@@ -16,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +41,8 @@ final class ConnectionViews {
 
   private final Supplier<CompletableFuture<EngineView>> viewOpener;
   private final Connection connection;
+  private final BooleanSupplier isGateOpen;
+  private final Supplier<@Nullable Failure> accessCheck;
   private final ViewReader reader;
   private final Map<Long, CompletableFuture<EngineView>> viewsById = new LinkedHashMap<>();
   private final Deque<PendingRead> readyReads = new ArrayDeque<>();
@@ -49,10 +54,15 @@ final class ConnectionViews {
 
   private boolean isClosed;
 
+  /** {@code accessCheck} runs on any thread after each read, and its refusal replaces the reply. */
   ConnectionViews(
       Supplier<CompletableFuture<EngineView>> viewOpener,
       Executor scanExecutor,
-      Connection connection) {
+      Connection connection,
+      BooleanSupplier isGateOpen,
+      Supplier<@Nullable Failure> accessCheck) {
+    this.isGateOpen = isGateOpen;
+    this.accessCheck = accessCheck;
     this.viewOpener = viewOpener;
     this.scanExecutor = scanExecutor;
     this.connection = connection;
@@ -79,17 +89,26 @@ final class ConnectionViews {
 
   void answerReadyRequests() {
     connection.getEventLoop().checkThread();
-    while (!readyReads.isEmpty() && (isClosed || connection.isWritable())) {
+    while (!readyReads.isEmpty() && canAnswer()) {
       PendingRead read = readyReads.removeFirst();
       read.receiver().accept(executeRead(read));
     }
-    while (scannedView == null && !longScans.isEmpty() && (isClosed || connection.isWritable())) {
+    while (scannedView == null && !longScans.isEmpty() && canAnswer()) {
       PendingRead scan = longScans.removeFirst();
       if (isViewOpen(scan)) {
         scannedView = scan.view();
         scanExecutor.execute(() -> answerLongScan(scan));
       } else {
         scan.receiver().accept(executeRead(scan));
+      }
+    }
+  }
+
+  /** Fails the reads that wait for the {@link RowGate}. Their views stay open. */
+  void failWaitingRequests(Failure failure) {
+    for (Deque<PendingRead> queue : List.of(readyReads, longScans)) {
+      while (!queue.isEmpty()) {
+        queue.removeFirst().receiver().accept(failure);
       }
     }
   }
@@ -107,7 +126,15 @@ final class ConnectionViews {
     answerReadyRequests();
   }
 
+  private boolean canAnswer() {
+    return isClosed || (connection.isWritable() && isGateOpen.getAsBoolean());
+  }
+
   private void enqueueRead(PendingRead read) {
+    if (read.view().isCompletedExceptionally() && connection.isWritable()) {
+      read.receiver().accept(executeRead(read)); // A failure holds no rows.
+      return;
+    }
     (isLongScan(read) ? longScans : readyReads).addLast(read);
     answerReadyRequests();
   }
@@ -149,7 +176,8 @@ final class ConnectionViews {
 
   private Message readView(PendingRead read) {
     try {
-      return reader.executeRead(read.view().join(), read.request());
+      Message reply = reader.executeRead(read.view().join(), read.request());
+      return requireNonNullElse(accessCheck.get(), reply);
     } catch (RuntimeException e) {
       return FailureReplies.fromException(e);
     }

@@ -126,6 +126,27 @@ public final class StoreService {
     }
   }
 
+  /**
+   * Returns why no rows may be sent to {@code identity} now, or null. With TLS, a node that no
+   * majority has recently confirmed may lack a revocation. Call it after reading the rows.
+   */
+  public @Nullable Failure findRowRefusal(Identity identity) {
+    // The list is published before the read that confirms it, so it is read second.
+    boolean isConfirmed = raft.getReadBarrier().isCurrent() || identity.equals(Identity.LOOPBACK);
+    if (raft.isRevoked(identity)) {
+      return RevokedIdentities.createRefusal(identity);
+    }
+    if (isConfirmed) {
+      return null;
+    }
+    return hasCaughtUp()
+        ? new Failure(
+            ErrorCode.NOT_READY,
+            "node %d has not caught up with a majority for 2 s, so it may lack a revocation"
+                .formatted(getNodeId()))
+        : createRecoveringException().toFailure();
+  }
+
   public int getConnectionCount() {
     return clients.getConnectionCount();
   }

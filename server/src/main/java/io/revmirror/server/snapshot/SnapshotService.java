@@ -32,6 +32,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -88,8 +89,21 @@ public final class SnapshotService {
     this.queue = new ChunkQueue(environment, loop, budget, this::serveRequest);
   }
 
-  /** Answers {@code request}. The caller has checked that the sender may read all keys. */
-  public void handleRequest(Connection connection, long requestId, SnapshotRequest request) {
+  /**
+   * Answers {@code request}. The caller has checked that the sender may read all keys.
+   *
+   * @param accessCheck returns a refusal or null. It runs again before a chunk is sent.
+   */
+  public void handleRequest(
+      Connection connection,
+      long requestId,
+      SnapshotRequest request,
+      Supplier<@Nullable Failure> accessCheck) {
+    Failure refusal = accessCheck.get();
+    if (refusal != null) {
+      connection.send(requestId, refusal);
+      return;
+    }
     switch (request) {
       case ManifestRequest manifestRequest ->
           connection.send(requestId, findManifest(connection, manifestRequest));
@@ -110,7 +124,11 @@ public final class SnapshotService {
               () ->
                   admitRequest(
                       new QueuedChunkRequest(
-                          connection, requestId, chunkRequest, environment.nanoTime())));
+                          connection,
+                          requestId,
+                          chunkRequest,
+                          environment.nanoTime(),
+                          accessCheck)));
     }
   }
 

@@ -42,7 +42,11 @@ class ConnectionViewsTest {
       ManualRuntime worker = new ManualRuntime();
       ConnectionViews views =
           new ConnectionViews(
-              () -> CompletableFuture.completedFuture(view), worker, new TestConnection(loop));
+              () -> CompletableFuture.completedFuture(view),
+              worker,
+              new TestConnection(loop),
+              () -> true,
+              () -> null);
       List<Message> replies = new ArrayList<>();
       ScanRequest scan = new ScanRequest(1, Keys.ROW_SPACE, KeyRange.ALL, false, ROW_COUNT, false);
 

@@ -153,7 +153,7 @@ class DiskFailureTest extends StorageTestBase {
     node.writeCheckpoint(false);
     node.storage
         .getSnapshotService()
-        .handleRequest(node.createConnection(), 1, new HoldRequest(100, List.of()));
+        .handleRequest(node.createConnection(), 1, new HoldRequest(100, List.of()), () -> null);
     node.commitThrough(101);
     node.writeCheckpoint(false);
     assertThat(node.listFiles("checkpoint-")).hasSize(2);

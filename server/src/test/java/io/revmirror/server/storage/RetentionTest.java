@@ -291,13 +291,14 @@ class RetentionTest extends StorageTestBase {
     TestConnection connection = node.createConnection();
     node.storage
         .getSnapshotService()
-        .handleRequest(connection, 1, new HoldRequest(revision, List.of()));
+        .handleRequest(connection, 1, new HoldRequest(revision, List.of()), () -> null);
     return connection.getSentMessages().contains(new HoldReply(true, false));
   }
 
   private static void renewHold(TestNode node, long revision) {
     node.storage
         .getSnapshotService()
-        .handleRequest(node.createConnection(), 1, new HoldRequest(revision, List.of()));
+        .handleRequest(
+            node.createConnection(), 1, new HoldRequest(revision, List.of()), () -> null);
   }
 }

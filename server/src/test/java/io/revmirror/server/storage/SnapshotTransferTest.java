@@ -126,16 +126,22 @@ class SnapshotTransferTest extends StorageTestBase {
     TestConnection connection = leader.createConnection();
     connection.setIdentity(new Identity("mirror", Role.WRITER, List.of()));
 
-    leader.storage.getSnapshotService().handleRequest(connection, 1, new ManifestRequest(0, 0));
+    leader
+        .storage
+        .getSnapshotService()
+        .handleRequest(connection, 1, new ManifestRequest(0, 0), () -> null);
     ManifestReply reply = (ManifestReply) connection.getSentMessages().getLast();
-    leader.storage.getSnapshotService().handleRequest(connection, 2, new ManifestRequest(0, 1));
+    leader
+        .storage
+        .getSnapshotService()
+        .handleRequest(connection, 2, new ManifestRequest(0, 1), () -> null);
 
     assertThat(SnapshotManifest.decode(reply.bytes()).attachment()).isEmpty();
     assertLastFailure(connection, ErrorCode.PERMISSION_DENIED);
     leader
         .storage
         .getSnapshotService()
-        .handleRequest(connection, 3, new AttachmentRequest(REVISION, 0));
+        .handleRequest(connection, 3, new AttachmentRequest(REVISION, 0), () -> null);
     assertLastFailure(connection, ErrorCode.PERMISSION_DENIED);
   }
 

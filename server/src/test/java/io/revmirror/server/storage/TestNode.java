@@ -228,7 +228,7 @@ final class TestNode implements StorageListener, AutoCloseable {
   static ConnectionHandler createHandler(SnapshotService service) {
     return (connection, requestId, message) -> {
       if (message instanceof SnapshotRequest request) {
-        service.handleRequest(connection, requestId, request);
+        service.handleRequest(connection, requestId, request, () -> null);
       } else {
         connection.send(requestId, new Welcome(CLUSTER_ID, 1, new Topology(0, 0, List.of())));
       }
