@@ -1,7 +1,6 @@
 package io.revmirror.raft;
 
 import io.revmirror.raft.message.VoteKind;
-import io.revmirror.raft.model.LogPosition;
 import io.revmirror.raft.model.Member;
 import io.revmirror.raft.model.Membership;
 import io.revmirror.raft.model.VouchedLog;
@@ -23,22 +22,12 @@ final class ColdStartRule {
   private final int nodeId;
   private List<Integer> unreachableIds = List.of();
   private List<Integer> absentIds = List.of();
-  private long minLogTerm;
   private boolean vouched;
   private long vouchTimeMillis;
   private VouchedLog vouchedLog = VouchedLog.NONE;
 
   ColdStartRule(int nodeId) {
     this.nodeId = nodeId;
-  }
-
-  void setMinLogTerm(long term) {
-    minLogTerm = term;
-  }
-
-  /** Returns whether a log that ends at {@code lastPosition} may be elected. */
-  boolean isEligible(LogPosition lastPosition) {
-    return lastPosition.term() >= minLogTerm;
   }
 
   /** Returns the nodes whose votes a cold start needs, this one included. */

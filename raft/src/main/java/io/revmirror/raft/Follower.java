@@ -11,7 +11,6 @@ import io.revmirror.raft.message.SyncNotice;
 import io.revmirror.raft.message.TimeoutNow;
 import io.revmirror.raft.message.VoteKind;
 import io.revmirror.raft.model.LogEntry;
-import io.revmirror.raft.model.LogPosition;
 import io.revmirror.raft.model.Member;
 import io.revmirror.raft.model.Membership;
 import org.jspecify.annotations.Nullable;
@@ -104,7 +103,9 @@ final class Follower implements Role {
 
   /** Returns whether this node is verified and its log is a prefix of the leader's. */
   private boolean isVerifiedInTerm() {
-    return context.state().isVerified() && log.getLastPosition().term() == context.getTerm();
+    return context.state().isVerified()
+        && receivedIndex > 0
+        && log.getLastPosition().term() == context.getTerm();
   }
 
   private void onAppendRequest(int senderId, AppendRequest request) {
@@ -128,16 +129,7 @@ final class Follower implements Role {
       acceptEntries(request);
       context.checkIncarnation();
     } else {
-      checkHistory(request, request.previous());
       rejectEntries(request);
-    }
-  }
-
-  /** A deposed leader may contradict committed entries, but not with one that it has committed. */
-  private void checkHistory(AppendRequest request, LogPosition leaderPosition) {
-    if (leaderPosition.index() <= request.commitIndex()
-        && log.contradictsCommittedEntries(leaderPosition)) {
-      context.state().markAbandoned(context.random().nextLong());
     }
   }
 
@@ -145,7 +137,6 @@ final class Follower implements Role {
     for (LogEntry entry : request.entries()) {
       if (!log.contains(entry.getPosition())) {
         if (entry.index() <= log.getCommitIndex()) {
-          checkHistory(request, entry.getPosition());
           return;
         }
         log.append(entry);
@@ -216,8 +207,8 @@ final class Follower implements Role {
   }
 
   /**
-   * A read index refers to the leader's log. After a vouch, this node may have applied other
-   * entries up to that index, unless its log has one of the leader's term.
+   * A read index refers to the leader's log. A node of another history has applied other entries up
+   * to that index, unless its log has matched the leader's and has an entry of its term.
    */
   private void forwardReads() {
     ReadIndexRequest request =
@@ -235,7 +226,7 @@ final class Follower implements Role {
     long overdueNanos = context.getNowNanos() - leaderDeadlineNanos;
     if (overdueNanos < 0
         || !context.state().isFullyPersisted()
-        || !context.coldStart().isEligible(log.getLastPosition())) {
+        || !context.isEligible(log.getLastPosition())) {
       return false;
     }
     Membership membership = context.getMembership();

@@ -38,7 +38,7 @@ final class PersistentState {
   private HardState hardState;
   private HardState submittedHardState;
   private boolean verified;
-  private boolean historyAbandoned;
+  private boolean historyDivergent;
   private boolean markerOutdated = true;
   private long submittedSequence;
   private long incarnationSequence;
@@ -160,16 +160,16 @@ final class PersistentState {
     hardState = hardState.withDamaged(true);
   }
 
-  /** Like {@link #markSuperseded}, for a disk with commits that the cluster has lost. */
-  void markAbandoned(long newIncarnation) {
-    if (!historyAbandoned) {
-      historyAbandoned = true;
+  /** Like {@link #markSuperseded}, for a disk with commits of another history. */
+  void markDivergent(long newIncarnation) {
+    if (!historyDivergent) {
+      historyDivergent = true;
       markSuperseded(newIncarnation);
     }
   }
 
-  boolean isHistoryAbandoned() {
-    return historyAbandoned;
+  boolean isHistoryDivergent() {
+    return historyDivergent;
   }
 
   /** Returns the sequence of the write after which the current state is durable. */

@@ -10,6 +10,7 @@ import java.util.random.RandomGenerator;
 /** The state that outlives role changes. Every role works on the same instance. */
 record RaftContext(
     RaftConfig config,
+    long minLogTerm,
     RandomGenerator random,
     Timeouts timeouts,
     RaftLog log,
@@ -18,17 +19,24 @@ record RaftContext(
     LocalReads reads,
     ColdStartRule coldStart,
     PossibleVoterRule possibleVoters,
+    LineageRule lineage,
+    DivergenceRule divergence,
     CampaignOrder campaignOrder,
     IdentityNames identityNames) {
 
   static RaftContext create(
-      RaftConfig config, RecoveredState recovered, RandomGenerator random, long nowNanos) {
+      RaftConfig config,
+      RecoveredState recovered,
+      RandomGenerator random,
+      long nowNanos,
+      long minLogTerm) {
     RaftLog log =
         new RaftLog(
             recovered.snapshot(), recovered.log(), config.maxAppendBytes(), config.maxCacheBytes());
     Timeouts timeouts = new Timeouts(config, random, nowNanos);
     return new RaftContext(
         config,
+        minLogTerm,
         random,
         timeouts,
         log,
@@ -37,6 +45,8 @@ record RaftContext(
         new LocalReads(random.nextLong(), timeouts),
         new ColdStartRule(config.nodeId()),
         new PossibleVoterRule(),
+        new LineageRule(),
+        new DivergenceRule(log, timeouts),
         new CampaignOrder(),
         new IdentityNames());
   }
@@ -57,6 +67,13 @@ record RaftContext(
     return log.getMembership();
   }
 
+  /**
+   * Returns whether a log that ends at {@code lastPosition} has reached this cluster's founding.
+   */
+  boolean isEligible(LogPosition lastPosition) {
+    return lastPosition.term() >= minLogTerm;
+  }
+
   void advanceTerm(long term) {
     state.advanceTerm(term);
     timeouts.increaseBackoff();
@@ -68,29 +85,41 @@ record RaftContext(
    */
   void checkIncarnation() {
     long loggedIncarnation = getMembership().getIncarnation(getNodeId());
-    if (loggedIncarnation != state.getIncarnation()
-        && !checkLineage(log.getLastPosition(), loggedIncarnation)
-        && state.isVerified()) {
+    if (loggedIncarnation == state.getIncarnation()) {
+      return;
+    }
+    if (isSupersededBy(log.getLastPosition(), loggedIncarnation)) {
+      state.markSuperseded(random.nextLong());
+    } else if (state.isVerified()) {
       state.markRecovering(random.nextLong());
     }
   }
 
   /**
-   * Marks the disk as superseded if a log that ends at {@code lastPosition}, and is at least as
-   * current as this node's, names an incarnation that never ran on this disk.
+   * Records a peer's report, and marks the disk as superseded if the {@link LineageRule} says so.
    *
    * @return whether the disk state changed
    */
-  boolean checkLineage(LogPosition lastPosition, long loggedIncarnation) {
-    boolean isSuperseded =
-        loggedIncarnation != Membership.NO_INCARNATION
-            && state.getDiskState() != DiskState.DAMAGED
-            && !state.isInLineage(loggedIncarnation)
-            && lastPosition.compareTo(log.getLastPosition()) >= 0;
-    if (isSuperseded) {
-      state.markSuperseded(random.nextLong());
+  boolean checkLineage(int peerId, LogPosition lastPosition, long loggedIncarnation) {
+    boolean supersedes = isSupersededBy(lastPosition, loggedIncarnation);
+    lineage.setReport(peerId, supersedes);
+    if (!supersedes || !lineage.hasEnoughReports(state.isVerified(), getMembership())) {
+      return false;
     }
-    return isSuperseded;
+    state.markSuperseded(random.nextLong());
+    return true;
+  }
+
+  /**
+   * Returns whether a log that ends at {@code lastPosition} is at least as current as this node's,
+   * and names an incarnation that never ran on this undamaged disk.
+   */
+  private boolean isSupersededBy(LogPosition lastPosition, long loggedIncarnation) {
+    return loggedIncarnation != Membership.NO_INCARNATION
+        && isEligible(lastPosition)
+        && state.getDiskState() != DiskState.DAMAGED
+        && !state.isInLineage(loggedIncarnation)
+        && lastPosition.compareTo(log.getLastPosition()) >= 0;
   }
 
   /**

@@ -45,7 +45,22 @@ public final class RaftNode {
    */
   public RaftNode(
       RaftConfig config, RecoveredState recovered, RandomGenerator random, long nowNanos) {
-    context = RaftContext.create(config, recovered, random, nowNanos);
+    this(config, recovered, random, nowNanos, 0);
+  }
+
+  /**
+   * Starts a node of a cluster that continues the log of a predecessor.
+   *
+   * @param minLogTerm the term of this cluster's founding membership. A log that ends in an earlier
+   *     term gets no vote from this node, and supersedes no disk.
+   */
+  public RaftNode(
+      RaftConfig config,
+      RecoveredState recovered,
+      RandomGenerator random,
+      long nowNanos,
+      long minLogTerm) {
+    context = RaftContext.create(config, recovered, random, nowNanos, minLogTerm);
     log = context.log();
     readRequesters = new ReadRequesters(context.reads().getNonce());
     context.checkIncarnation();
@@ -65,6 +80,11 @@ public final class RaftNode {
     if (isSuspended) {
       return;
     }
+    if (message instanceof AppendRequest request
+        && context.divergence().hasOtherHistory(senderId, request)) {
+      refuseLeader(senderId, request.term());
+      return;
+    }
     observeTerm(message.term());
     if (message instanceof ReadIndexRequest read) {
       readRequesters.recordRequest(read.nonce());
@@ -80,14 +100,23 @@ public final class RaftNode {
     }
   }
 
+  private void refuseLeader(int senderId, long term) {
+    boolean hasOtherLeader = role.hasActiveLeader() && role.getLeaderId() != senderId;
+    if (context.divergence().recordRefusal(senderId, term, hasOtherLeader)) {
+      context.state().markDivergent(context.random().nextLong());
+      role = new Follower(context);
+    }
+  }
+
   /**
    * Reports that a peer's log ends at {@code lastPosition} and names {@code loggedIncarnation} for
-   * this node. If that supersedes this disk, the node counts as damaged until it is admitted again.
+   * this node. If such reports supersede this disk, the node counts as damaged until it is admitted
+   * again.
    */
   public void checkLineage(int peerId, LogPosition lastPosition, long loggedIncarnation) {
     if (!isSuspended
         && !context.isAbandonedLog(peerId, lastPosition, loggedIncarnation)
-        && context.checkLineage(lastPosition, loggedIncarnation)) {
+        && context.checkLineage(peerId, lastPosition, loggedIncarnation)) {
       role = new Follower(context);
     }
   }
@@ -118,6 +147,7 @@ public final class RaftNode {
    */
   public void onPeerDisconnected(int peerId) {
     context.identityNames().removeName(peerId);
+    context.lineage().setReport(peerId, false);
     if (role instanceof Follower follower && peerId == follower.getLeaderId()) {
       follower.expireTimeout();
     } else if (role instanceof Leader leader) {
@@ -175,14 +205,6 @@ public final class RaftNode {
   /** Returns whether storage has completed every write of the current term, vote and log. */
   public boolean isFullyPersisted() {
     return context.state().isFullyPersisted();
-  }
-
-  /**
-   * Withholds this node's votes and pre-votes, its own included, from logs whose last term is below
-   * {@code term}. Call it before the first drain.
-   */
-  public void setMinLogTerm(long term) {
-    context.coldStart().setMinLogTerm(term);
   }
 
   /** Returns whether the last drain left committed entries behind, so another should follow. */
@@ -437,12 +459,12 @@ public final class RaftNode {
   }
 
   /**
-   * Returns whether the leader's committed entries contradict this node's, which only a vouch can
-   * cause. The node has then recorded that its disk is damaged and can never follow that leader, so
-   * the driver must stop it.
+   * Returns whether this node's log belongs to another history than the leader's, as after it ran
+   * in a copy of the cluster. The node has then recorded that its disk is damaged and can never
+   * follow that leader, so the driver must stop it.
    */
-  public boolean hasAbandonedHistory() {
-    return context.state().isHistoryAbandoned() && context.state().isFullyPersisted();
+  public boolean hasDivergentHistory() {
+    return context.state().isHistoryDivergent() && context.state().isFullyPersisted();
   }
 
   /** Returns the latest membership in the log, committed or not. */

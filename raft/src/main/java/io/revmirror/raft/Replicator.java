@@ -100,7 +100,11 @@ final class Replicator {
             log.getCommitIndex(),
             log.getBaseIndex(),
             round,
-            admission);
+            admission,
+            log.getMembership().isUpgraded()
+                ? new AppendRequest.Fingerprint(
+                    context.state().getIncarnation(), log.sumIncarnationsAt(previousIndex))
+                : null);
     context.outbox().send(followerId, request);
     previousIndex += entries.size();
     sentNanos = context.getNowNanos();

@@ -110,6 +110,11 @@ final class Timeouts {
     return nowNanos - contactNanos >= getLeaderTimeoutNanos() * 3 / 2;
   }
 
+  /** Returns whether any leader that had no majority since {@code sinceNanos} has resigned. */
+  boolean hasMaxQuorumTimeoutElapsed(long sinceNanos) {
+    return nowNanos - sinceNanos >= 2 * (electionNanos << MAX_INSTABILITY_SHIFT);
+  }
+
   /** It far exceeds a slow read, because a resignation evicts the cached entries. */
   boolean isReadHanging(long readDelayNanos) {
     return readDelayNanos >= 32 * electionNanos;

@@ -28,7 +28,7 @@ final class VoteRequestHandler {
     }
     boolean granted =
         isTermCurrent
-            && context.coldStart().isEligible(request.lastPosition())
+            && context.isEligible(request.lastPosition())
             && (isLogCurrent || mayDisregardLaterEntries(context, request))
             && switch (request.kind()) {
               case PRE_VOTE -> !role.hasActiveLeader();

@@ -58,14 +58,14 @@ class AbandonedHistoryTest {
     cluster.getNode(3).start();
     commitCommands(1);
     assertThat(cluster.getRaft(3).isVerified()).isTrue();
-    assertThat(cluster.getRaft(3).hasAbandonedHistory()).isFalse();
+    assertThat(cluster.getRaft(3).hasDivergentHistory()).isFalse();
   }
 
   private void assertRefusesReads() {
     cluster.getDriver(3).requestRead();
-    cluster.runFor(2000);
+    cluster.runFor(5000);
     assertThat(cluster.getDriver(3).getLastReadIndex()).isNull();
-    assertThat(cluster.getRaft(3).hasAbandonedHistory()).isTrue();
+    assertThat(cluster.getRaft(3).hasDivergentHistory()).isTrue();
     assertThat(cluster.getRaft(3).getStatus().diskState()).isEqualTo(DiskState.DAMAGED);
     cluster.commitCommand();
   }

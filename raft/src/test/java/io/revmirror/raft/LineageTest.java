@@ -1,7 +1,6 @@
 package io.revmirror.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.revmirror.raft.message.AppendRequest;
 import io.revmirror.raft.model.DiskState;
@@ -9,6 +8,7 @@ import io.revmirror.raft.model.LogPosition;
 import io.revmirror.raft.simulation.Cluster;
 import io.revmirror.raft.simulation.DiskImage;
 import io.revmirror.raft.simulation.SimulatedNode;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -106,14 +106,16 @@ class LineageTest {
   }
 
   @Test
-  void onlyALogThatIsAsCurrentSupersedesADisk() {
+  void onlyLogsThatAreAsCurrentSupersedeADisk() {
     RaftNode leader = cluster.getRaft(1);
     long otherIncarnation = leader.getIncarnation() + 1;
-    leader.checkLineage(2, new LogPosition(1, 1), otherIncarnation);
+    IntStream.of(2, 3)
+        .forEach(id -> leader.checkLineage(id, new LogPosition(1, 1), otherIncarnation));
     assertThat(leader.isLeader()).isTrue();
 
     cluster.getNetwork().isolateNode(1);
-    leader.checkLineage(2, new LogPosition(1, leader.getTerm() + 1), otherIncarnation);
+    LogPosition laterPosition = new LogPosition(1, leader.getTerm() + 1);
+    IntStream.of(2, 3).forEach(id -> leader.checkLineage(id, laterPosition, otherIncarnation));
     assertThat(leader.isLeader()).isFalse();
     cluster.runFor(100);
     rebootNode(cluster.getNode(1));
@@ -131,9 +133,18 @@ class LineageTest {
     }
     cluster.runFor(10_000);
 
-    // An expected failure: journal/bug-divergent-node-stops-majority.md.
-    assertThatThrownBy(() -> assertThat(cluster.findLeader()).as("the leader").isPresent())
-        .hasMessageContaining("the leader");
+    assertThat(cluster.findLeader()).isPresent();
+  }
+
+  @Test
+  void reportOfADisconnectedPeerDoesNotAddToThatOfAnother() {
+    RaftNode leader = cluster.getRaft(1);
+    for (int peerId = 2; peerId <= 3; peerId++) {
+      leader.checkLineage(peerId, leader.getLastPosition(), leader.getIncarnation() + 1);
+      leader.onPeerDisconnected(peerId);
+    }
+
+    assertThat(leader.isVerified()).isTrue();
   }
 
   private static DiskState getDiskState(SimulatedNode node) {

@@ -2,8 +2,10 @@ package io.revmirror.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.revmirror.raft.model.DiskState;
 import io.revmirror.raft.model.LogPosition;
 import io.revmirror.raft.simulation.Cluster;
+import io.revmirror.raft.simulation.SimulatedNode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,10 +38,26 @@ class SuspensionTest {
   void coldStartElectsNoLogBelowTheMinLogTermOfOneMember(
       int voterCount, int termIncrement, boolean expectsLeader) {
     Cluster cluster = new Cluster(voterCount, 1);
-    RaftNode node = cluster.getRaft(voterCount);
-    node.setMinLogTerm(node.getLastPosition().term() + termIncrement);
+    restartWithMinLogTerm(cluster.getNode(voterCount), termIncrement);
     cluster.runFor(10_000);
 
     assertThat(cluster.findLeader().isPresent()).isEqualTo(expectsLeader);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, DAMAGED", "1, UNVERIFIED"})
+  void logBelowTheMinLogTermSupersedesNoDisk(int termIncrement, DiskState expectedState) {
+    SimulatedNode node = Cluster.createSettled(3, 1).getNode(3);
+    restartWithMinLogTerm(node, termIncrement);
+    RaftNode raft = node.getRaft();
+    raft.checkLineage(1, raft.getLastPosition(), raft.getIncarnation() + 1);
+
+    assertThat(raft.getStatus().diskState()).isEqualTo(expectedState);
+  }
+
+  private static void restartWithMinLogTerm(SimulatedNode node, int termIncrement) {
+    node.setMinLogTerm(node.getRaft().getLastPosition().term() + termIncrement);
+    node.powerOff();
+    node.start();
   }
 }

@@ -266,6 +266,7 @@ public final class StoreNode implements AutoCloseable {
             config.storage(),
             environment,
             new NodeIdentity(clusterId, config.nodeId()),
+            requireNonNull(config.members().get(config.nodeId())),
             coreLoop.getUnguardedLoop(),
             events);
     storageFuture = opening;

@@ -24,6 +24,12 @@ public interface Disk {
   /** Returns a value that changes if another directory takes the place of {@code directory}. */
   Object getDirectoryKey(Path directory) throws IOException;
 
+  /**
+   * Returns a value that a file keeps across renames and reboots while nothing writes it, and that
+   * a copy of it lacks, unless the whole device is copied.
+   */
+  String getFileId(Path file) throws IOException;
+
   /** Returns the free space of the file system of {@code directory}, or 0 if it is unknown. */
   long getUsableBytes(Path directory);
 

@@ -15,6 +15,7 @@ import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -43,6 +44,13 @@ public final class LocalDisk implements Disk {
   public Object getDirectoryKey(Path directory) throws IOException {
     return Optional.ofNullable(
         Files.readAttributes(directory, BasicFileAttributes.class).fileKey());
+  }
+
+  /** Device numbers change between boots, and inode numbers alone are reused. */
+  @Override
+  public String getFileId(Path file) throws IOException {
+    Map<String, Object> attributes = Files.readAttributes(file, "unix:ino,creationTime");
+    return attributes.get("ino") + "@" + attributes.get("creationTime");
   }
 
   @Override

@@ -183,6 +183,12 @@ public final class SimulatedDisk implements Disk {
     return directory;
   }
 
+  /** An {@link Image} is a copy of the whole device. */
+  @Override
+  public String getFileId(Path file) {
+    return file.getFileName().toString();
+  }
+
   @Override
   public synchronized long getUsableBytes(Path directory) {
     return capacityBytes == Long.MAX_VALUE

@@ -7,25 +7,39 @@ import io.revmirror.raft.model.SnapshotMetadata;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The membership at each log index from the latest checkpoint on. */
+/**
+ * The membership at each log index. It is unknown before the first membership entry, if the
+ * checkpoint at the start covered that entry.
+ */
 final class MembershipHistory {
   private record Change(long index, Membership membership) {}
 
   private final List<Change> changes = new ArrayList<>();
 
-  MembershipHistory(SnapshotMetadata snapshot) {
-    changes.add(new Change(snapshot.position().index(), snapshot.membership()));
+  /** {@code entries} are the membership entries of a log that begins after {@code baseIndex}. */
+  MembershipHistory(SnapshotMetadata snapshot, long baseIndex, List<LogEntry> entries) {
+    long checkpointIndex = snapshot.position().index();
+    entries.stream().filter(entry -> entry.index() <= checkpointIndex).forEach(this::add);
+    changes.add(
+        new Change(
+            changes.isEmpty() ? Math.min(baseIndex, checkpointIndex) : checkpointIndex,
+            snapshot.membership()));
+    entries.stream().filter(entry -> entry.index() > checkpointIndex).forEach(this::add);
   }
 
-  /** Records {@code entry} if it changes the membership after the checkpoint. */
+  /** Records {@code entry} if it changes the membership. */
   void add(LogEntry entry) {
-    if (entry.type() == EntryType.MEMBERSHIP && entry.index() > getLatestIndex()) {
+    if (entry.type() == EntryType.MEMBERSHIP) {
       changes.add(new Change(entry.index(), Membership.decode(entry.payload())));
     }
   }
 
   Membership getLatest() {
     return changes.getLast().membership();
+  }
+
+  long getFirstIndex() {
+    return changes.getFirst().index();
   }
 
   long getLatestIndex() {
@@ -39,7 +53,7 @@ final class MembershipHistory {
       }
     }
     throw new IllegalArgumentException(
-        "index " + index + " precedes the checkpoint at " + changes.getFirst().index());
+        "index " + index + " precedes the first known membership at " + getFirstIndex());
   }
 
   void truncateAfter(long index) {

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * submittedIndex <= lastIndex} always hold. Committed entries are never truncated.
  */
 public final class RaftLog {
+  public static final long UNKNOWN_SUM = 0;
+
   private final TermMap terms;
   private final EntryCache cache;
   private final EntryLoader loader = new EntryLoader();
@@ -36,8 +38,8 @@ public final class RaftLog {
     this.maxReadBytes = maxReadBytes;
     terms = new TermMap(summary);
     cache = new EntryCache(maxCacheBytes);
-    memberships = new MembershipHistory(snapshot);
-    summary.getMembershipEntries().forEach(memberships::add);
+    memberships =
+        new MembershipHistory(snapshot, terms.getBaseIndex(), summary.getMembershipEntries());
     submittedIndex = terms.getLastIndex();
     inheritedIndex = submittedIndex;
     restoreSnapshot(snapshot);
@@ -107,6 +109,13 @@ public final class RaftLog {
     return contains(position) && memberships.getLatestIndex() <= position.index();
   }
 
+  /** Returns {@link Membership#sumIncarnations} at {@code index}, or {@link #UNKNOWN_SUM}. */
+  public long sumIncarnationsAt(long index) {
+    return index < memberships.getFirstIndex()
+        ? UNKNOWN_SUM
+        : memberships.getAt(index).sumIncarnations();
+  }
+
   public boolean isMembershipCommitted() {
     return memberships.getLatestIndex() <= commitIndex;
   }
@@ -163,7 +172,7 @@ public final class RaftLog {
     if (!contains(position)) {
       terms.reset(position);
       cache.truncateAfter(0);
-      memberships = new MembershipHistory(snapshot);
+      memberships = new MembershipHistory(snapshot, position.index(), List.of());
       submittedIndex = position.index();
       durableIndex = 0;
       inheritedIndex = position.index();

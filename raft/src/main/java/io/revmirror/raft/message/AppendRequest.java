@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *     previous} at this index needs a snapshot.
  * @param round the leader's heartbeat counter, which the follower echoes to confirm reads
  * @param admission present if the recipient is recovering and may become verified
+ * @param fingerprint absent until the membership is upgraded, because 0.5.0 cannot decode it
  */
 public record AppendRequest(
     long term,
@@ -21,9 +22,18 @@ public record AppendRequest(
     long commitIndex,
     long baseIndex,
     long round,
-    @Nullable Admission admission)
+    @Nullable Admission admission,
+    @Nullable Fingerprint fingerprint)
     implements RaftMessage {
 
   /** Makes {@code incarnation} verified once it has synced the leader's log up to {@code index}. */
   public record Admission(long incarnation, long index) {}
+
+  /**
+   * Tells the sender's history from that of a copy of the cluster, whose positions may be equal.
+   *
+   * @param incarnationSum the sum of the incarnations that the sender's log names at {@code
+   *     previous}, or 0 if that is unknown
+   */
+  public record Fingerprint(long leaderIncarnation, long incarnationSum) {}
 }

@@ -6,6 +6,9 @@ public enum DiskState {
   VERIFIED,
   /** The node is recovering: the disk looks intact, but may be old. */
   UNVERIFIED,
-  /** The node is recovering: the disk was found empty, corrupt, superseded or behind its marker. */
+  /**
+   * The node is recovering: the disk was found empty, corrupt, copied, superseded or behind its
+   * marker.
+   */
   DAMAGED
 }

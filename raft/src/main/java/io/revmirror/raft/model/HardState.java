@@ -6,9 +6,9 @@ import java.util.List;
  * The state that a node persists beside its log. Storage replaces it atomically.
  *
  * @param votedFor the node that received this node's vote in {@code term}, or {@link Member#NONE}
- * @param damaged whether the disk was found empty, corrupt or superseded and the node has not been
- *     verified since. Storage sets it, durably, before it discards anything; only the core clears
- *     it.
+ * @param damaged whether the disk was found empty, corrupt, copied or superseded and the node has
+ *     not been verified since. Storage sets it, durably, before it discards anything; only the core
+ *     clears it.
  * @param lineage the latest incarnations of this disk that a leader or a cold start has seen,
  *     oldest first
  */

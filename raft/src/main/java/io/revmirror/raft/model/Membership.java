@@ -107,6 +107,15 @@ public record Membership(
     return incarnationsById.getOrDefault(id, NO_INCARNATION);
   }
 
+  /** Returns a checksum that every cold start after a reboot changes, or 0 without incarnations. */
+  public long sumIncarnations() {
+    long sum = 0;
+    for (long incarnation : incarnationsById.values()) {
+      sum += incarnation;
+    }
+    return sum;
+  }
+
   /** Returns whether a current member last connected as {@code name}. */
   public boolean isMemberIdentity(String name) {
     return members.stream().anyMatch(member -> name.equals(identityNamesById.get(member.id())));

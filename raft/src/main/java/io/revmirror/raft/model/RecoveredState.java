@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *       the page cache, and the core acknowledges reported entries as durable.
  *   <li>For an empty disk (a wiped node, or one that joins), persist and report {@link
  *       HardState#LOST}. Only an explicit format executes {@link LogWrite#createInitial}.
+ *   <li>For a disk that was copied or has another endpoint, persist {@link HardState#damaged}.
  *   <li>On corruption, first persist {@link HardState#damaged}, then keep any valid checkpoint and
  *       log prefix. A torn, unsynced tail is not corruption.
  * </ul>

@@ -29,6 +29,7 @@ public final class Cluster {
   final RandomGenerator random;
   final FaultBudget faultBudget;
   final List<Invariant> invariants = new ArrayList<>();
+  private final List<Integer> divergentIds = new ArrayList<>();
   private final SimulatedNetwork network = new SimulatedNetwork(this);
   private final List<SimulatedNode> nodes = new ArrayList<>();
 
@@ -57,7 +58,7 @@ public final class Cluster {
         new OneLeaderPerTerm(),
         new UniqueEntryPerPosition(),
         new DurableResponses(),
-        new NoAbandonedHistory(),
+        new NoDivergentHistory(),
         faultBudget);
     invariants.addAll(createCommitInvariants());
     LogWrite initialWrite = LogWrite.createInitial(membership);
@@ -87,10 +88,45 @@ public final class Cluster {
 
   /** Stops checking commits, because an absent node keeps those that a vouch loses. */
   public void acceptAbandonedHistory() {
-    invariants.removeIf(NoAbandonedHistory.class::isInstance);
+    invariants.removeIf(NoDivergentHistory.class::isInstance);
     for (Invariant removed : createCommitInvariants()) {
       invariants.removeIf(removed.getClass()::isInstance);
     }
+  }
+
+  /**
+   * Returns a cluster that runs on exact copies of this one's disks. It checks its invariants
+   * separately.
+   */
+  public Cluster createClone(long seed) {
+    Cluster clone = new Cluster(nodes.size(), seed);
+    for (SimulatedNode node : clone.nodes) {
+      node.powerOff();
+      node.storage.disk = getNode(node.getId()).copyDisk();
+      node.start();
+    }
+    clone.waitForConvergence();
+    return clone;
+  }
+
+  /** Stops comparing one node, whose disk has another history, with the others. */
+  public void markDivergent(int id) {
+    divergentIds.add(id);
+  }
+
+  /** Returns the invariants that apply to {@code node}. A divergent disk may also rejoin. */
+  List<Invariant> getInvariants(SimulatedNode node) {
+    if (!divergentIds.contains(node.getId())) {
+      return invariants;
+    }
+    boolean hasRejoined =
+        node.getRaft().isVerified() && node.getRaft().getLeaderId() != Member.NONE;
+    return invariants.stream()
+        .filter(
+            invariant ->
+                invariant instanceof DurableResponses
+                    || (hasRejoined && invariant instanceof VerifiedQuorums))
+        .toList();
   }
 
   /** Returns a cluster in which node 1 leads and every node is verified and current. */

@@ -28,6 +28,11 @@ class RaftSimulationTest {
     runSeeds(seed -> new RepeatedVouchRun(seed).run());
   }
 
+  @Test
+  void keepsItsHistoryBesideDisksOfAClone() {
+    runSeeds(seed -> new ClonedDiskRun(seed).run());
+  }
+
   private static void runSeeds(Consumer<Long> simulation) {
     long firstSeed = Long.getLong("raft.firstSeed", 0);
     LongStream.range(firstSeed, firstSeed + Long.getLong("raft.seedCount", 500))

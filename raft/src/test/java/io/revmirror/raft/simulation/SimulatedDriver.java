@@ -35,7 +35,8 @@ public final class SimulatedDriver {
             cluster.createConfig(node.getId()),
             storage.disk.recoverState(storage.marker),
             cluster.random,
-            getNowNanos());
+            getNowNanos(),
+            node.minLogTerm);
     restoreStateMachine(storage.disk.checkpoint);
   }
 
@@ -62,7 +63,7 @@ public final class SimulatedDriver {
 
   public void requestRead() {
     long readId = raft.requestRead();
-    cluster.invariants.forEach(invariant -> invariant.onReadRequested(node, readId));
+    cluster.getInvariants(node).forEach(invariant -> invariant.onReadRequested(node, readId));
     scheduleDrain();
   }
 
@@ -142,7 +143,7 @@ public final class SimulatedDriver {
       startDownload(output.requiredSnapshotIndex());
     }
     node.updateDataLoss();
-    cluster.invariants.forEach(invariant -> invariant.checkOutput(node, output));
+    cluster.getInvariants(node).forEach(invariant -> invariant.checkOutput(node, output));
     for (OutboundMessage outbound : output.messages()) {
       cluster
           .getNetwork()
@@ -163,7 +164,7 @@ public final class SimulatedDriver {
         appliedIndex);
     appliedIndex++;
     stateHash = (stateHash * 31 + entry.term()) * 31 + Arrays.hashCode(entry.payload());
-    cluster.invariants.forEach(invariant -> invariant.checkApplied(node, entry));
+    cluster.getInvariants(node).forEach(invariant -> invariant.checkApplied(node, entry));
   }
 
   private void startSync() {

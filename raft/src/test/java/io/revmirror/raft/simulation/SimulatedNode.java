@@ -14,6 +14,7 @@ public final class SimulatedNode {
   SimulatedStorage storage = new SimulatedStorage();
   long syncMillis = 1;
   long readMillis;
+  long minLogTerm;
   long pausedUntilMillis;
   private final Cluster cluster;
   private final int id;
@@ -111,6 +112,11 @@ public final class SimulatedNode {
     readMillis = newReadMillis;
   }
 
+  /** Takes effect at the next start. */
+  public void setMinLogTerm(long term) {
+    minLogTerm = term;
+  }
+
   public void setSyncMillis(long newSyncMillis) {
     syncMillis = newSyncMillis;
   }
@@ -124,6 +130,12 @@ public final class SimulatedNode {
     crash();
     storage.disk = image.copy();
     dataLost = true;
+  }
+
+  /** Like {@link #replaceDisk}, with the disk and the marker of {@code source}. */
+  public void copyHost(SimulatedNode source) {
+    replaceDisk(source.storage.disk);
+    storage.marker = source.storage.marker;
   }
 
   /** Moves the node id to a new host with a copy of {@code image}, no marker and no process. */

@@ -213,9 +213,9 @@ public final class RaftDriver {
   private void drainOutput() {
     isDrainScheduled = false;
     raft.setDeliveryPaused(replica.isBacklogged());
-    if (raft.hasAbandonedHistory()) {
+    if (raft.hasDivergentHistory()) {
       throw new IllegalStateException(
-          "DIGEST_MISMATCH: node %d has applied commits that a vouch has lost; restart it with an empty data directory"
+          "DIGEST_MISMATCH: the log of node %d belongs to another history than the leader's, such as that of a copy of the cluster; restart it with an empty data directory"
               .formatted(context.getNodeId()));
     }
     RaftOutput output = raft.drainOutput();

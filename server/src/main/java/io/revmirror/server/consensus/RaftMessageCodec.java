@@ -18,9 +18,11 @@ import io.revmirror.raft.model.EntryType;
 import io.revmirror.raft.model.LogEntry;
 import io.revmirror.raft.model.LogPosition;
 import io.revmirror.raft.model.Membership;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The wire encoding of Raft messages: a type, the term, then the other fields in declaration order.
+ * A fingerprint comes first.
  */
 public final class RaftMessageCodec {
   private static final ThreadLocal<ByteWriter> WRITER = ThreadLocal.withInitial(ByteWriter::new);
@@ -38,7 +40,8 @@ public final class RaftMessageCodec {
     TIMEOUT_NOW,
     RESIGNATION,
     SYNC_NOTICE,
-    VOTE_REQUEST_WITH_INCARNATION
+    VOTE_REQUEST_WITH_INCARNATION,
+    APPEND_REQUEST_WITH_FINGERPRINT
   }
 
   private RaftMessageCodec() {}
@@ -82,7 +85,12 @@ public final class RaftMessageCodec {
     long term = reader.readVarLong();
     RaftMessage message =
         switch (type) {
-          case APPEND_REQUEST -> readAppendRequest(term, reader);
+          case APPEND_REQUEST -> readAppendRequest(term, null, reader);
+          case APPEND_REQUEST_WITH_FINGERPRINT ->
+              readAppendRequest(
+                  term,
+                  new AppendRequest.Fingerprint(reader.readLong(), reader.readLong()),
+                  reader);
           case APPEND_RESPONSE -> readAppendResponse(term, reader);
           case VOTE_REQUEST -> readVoteRequest(term, reader);
           case VOTE_REQUEST_WITH_INCARNATION ->
@@ -115,8 +123,14 @@ public final class RaftMessageCodec {
   }
 
   private static ByteWriter writeAppendRequest(AppendRequest request) {
+    AppendRequest.Fingerprint fingerprint = request.fingerprint();
     ByteWriter writer =
-        writePosition(beginMessage(Type.APPEND_REQUEST, request), request.previous());
+        fingerprint == null
+            ? beginMessage(Type.APPEND_REQUEST, request)
+            : beginMessage(Type.APPEND_REQUEST_WITH_FINGERPRINT, request)
+                .writeLong(fingerprint.leaderIncarnation())
+                .writeLong(fingerprint.incarnationSum());
+    writePosition(writer, request.previous());
     writer.writeList(request.entries(), RaftMessageCodec::writeEntry);
     writer
         .writeVarLong(request.commitIndex())
@@ -129,7 +143,8 @@ public final class RaftMessageCodec {
         : writer.writeLong(admission.incarnation()).writeVarLong(admission.index());
   }
 
-  private static AppendRequest readAppendRequest(long term, ByteReader reader) {
+  private static AppendRequest readAppendRequest(
+      long term, AppendRequest.@Nullable Fingerprint fingerprint, ByteReader reader) {
     return new AppendRequest(
         term,
         readPosition(reader),
@@ -139,7 +154,8 @@ public final class RaftMessageCodec {
         reader.readVarLong(),
         reader.readBoolean()
             ? new AppendRequest.Admission(reader.readLong(), reader.readVarLong())
-            : null);
+            : null,
+        fingerprint);
   }
 
   private static ByteWriter writeAppendResponse(AppendResponse response) {

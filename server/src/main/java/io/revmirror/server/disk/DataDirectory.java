@@ -140,6 +140,10 @@ public final class DataDirectory implements Closeable {
     sync();
   }
 
+  public Path getPath() {
+    return path;
+  }
+
   public Disk getDisk() {
     return disk;
   }

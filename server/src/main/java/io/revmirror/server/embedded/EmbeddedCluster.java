@@ -12,6 +12,7 @@ import io.revmirror.protocol.runtime.SystemEnvironment;
 import io.revmirror.protocol.security.TlsConfig;
 import io.revmirror.server.NodeConfig;
 import io.revmirror.server.StoreNode;
+import io.revmirror.server.storage.DirectoryLocation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -178,6 +179,9 @@ public final class EmbeddedCluster implements AutoCloseable {
     for (int nodeId : endpointsById.keySet()) {
       if (isNewCluster) {
         StoreNode.format(createConfig(nodeId), disk, clusterId);
+      } else {
+        // Each start has other ports.
+        DirectoryLocation.deleteLocation(disk, getDataDirectory(nodeId));
       }
       startNode(nodeId);
     }

@@ -2,6 +2,7 @@ package io.revmirror.server.log;
 
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.raft.model.HardState;
 import io.revmirror.server.disk.DataDirectory;
 import java.io.IOException;
@@ -14,13 +15,22 @@ public final class HardStateFile {
   /** Returns the hard state, or {@link HardState#LOST} if the file is absent or damaged. */
   public static HardState readHardState(DataDirectory directory) throws IOException {
     ByteReader reader = directory.readState(DataDirectory.HARD_STATE_FILE);
-    return reader == null
-        ? HardState.LOST
-        : new HardState(
-            reader.readLong(),
-            reader.readInt(),
-            reader.readBoolean(),
-            reader.hasRemaining() ? reader.readList(ByteReader::readLong) : List.of());
+    try {
+      return reader == null
+          ? HardState.LOST
+          : new HardState(
+              reader.readLong(),
+              reader.readInt(),
+              reader.readBoolean(),
+              reader.hasRemaining() ? reader.readList(ByteReader::readLong) : List.of());
+    } catch (MalformedDataException _) {
+      return HardState.LOST; // A misdirected write of another state file has a valid checksum.
+    }
+  }
+
+  /** Records durably that the disk cannot be trusted to have what it acknowledged. */
+  public static void markDamaged(DataDirectory directory) throws IOException {
+    writeHardState(directory, readHardState(directory).withDamaged(true));
   }
 
   static void writeHardState(DataDirectory directory, HardState state) throws IOException {

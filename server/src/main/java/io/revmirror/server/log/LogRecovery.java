@@ -178,8 +178,7 @@ public final class LogRecovery {
   private void repairFiles() throws IOException {
     if (damage != null) {
       LOGGER.warn("This node must recover from the other nodes: {}", damage);
-      HardStateFile.writeHardState(
-          directory, HardStateFile.readHardState(directory).withDamaged(true));
+      HardStateFile.markDamaged(directory);
     }
     for (long number : rejectedSegments) {
       directory.quarantineFile(getPath(number));

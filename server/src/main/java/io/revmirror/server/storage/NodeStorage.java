@@ -159,12 +159,14 @@ public final class NodeStorage {
   /**
    * Locks the directory and recovers it in the background.
    *
+   * @param endpoint this node's entry in {@code members}; see {@link DirectoryLocation}
    * @throws IOException if it is in use or belongs to another node
    */
   public static CompletableFuture<Opened> open(
       StorageConfig config,
       Environment environment,
       NodeIdentity identity,
+      Endpoint endpoint,
       EventLoop coreLoop,
       StorageListener listener)
       throws IOException {
@@ -173,7 +175,7 @@ public final class NodeStorage {
     StorageThreads threads = StorageThreads.start(environment);
     CompletableFuture<Opened> result = new CompletableFuture<>();
     DiskTasks.handleResult(
-        RecoveredFiles.recoverFiles(config, directory, threads.background()),
+        RecoveredFiles.recoverFiles(config, directory, endpoint, threads.background()),
         coreLoop,
         files -> {
           NodeStorage storage =

@@ -1,6 +1,7 @@
 package io.revmirror.server.storage;
 
 import io.revmirror.engine.disk.DiskTasks;
+import io.revmirror.protocol.Endpoint;
 import io.revmirror.raft.model.HardState;
 import io.revmirror.raft.model.RecoveredState;
 import io.revmirror.server.disk.DataDirectory;
@@ -26,14 +27,15 @@ record RecoveredFiles(
     CommitHint commitHint) {
   /** Loads the checkpoint, then scans the log. On failure the directory is closed. */
   static CompletableFuture<RecoveredFiles> recoverFiles(
-      StorageConfig config, DataDirectory directory, Executor workers) {
+      StorageConfig config, DataDirectory directory, Endpoint endpoint, Executor workers) {
     CheckpointStore checkpoints = new CheckpointStore(directory);
     return checkpoints
         .recoverCheckpoint(workers)
         .thenCompose(
             checkpoint ->
                 DiskTasks.submitTask(
-                    workers, () -> recoverLog(config, directory, checkpoints, checkpoint)))
+                    workers,
+                    () -> recoverLog(config, directory, endpoint, checkpoints, checkpoint)))
         .exceptionallyCompose(
             error ->
                 DiskTasks.submitTask(
@@ -49,6 +51,7 @@ record RecoveredFiles(
   private static RecoveredFiles recoverLog(
       StorageConfig config,
       DataDirectory directory,
+      Endpoint endpoint,
       CheckpointStore checkpoints,
       LoadedCheckpoint checkpoint)
       throws IOException {
@@ -58,6 +61,7 @@ record RecoveredFiles(
       LogRecovery log = LogRecovery.recoverLog(directory, checkpoint.metadata().position().index());
       MarkerFile markerFile =
           new MarkerFile(directory.getDisk(), config.markerDirectory(), directory.getIdentity());
+      DirectoryLocation.updateLocation(directory, endpoint);
       HardState hardState = HardStateFile.readHardState(directory);
       if (!hardState.damaged()) {
         directory.deleteQuarantinedFiles();

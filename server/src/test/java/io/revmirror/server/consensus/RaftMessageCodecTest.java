@@ -36,8 +36,11 @@ class RaftMessageCodecTest {
               6,
               7,
               8,
-              new AppendRequest.Admission(-9, 10)),
-          new AppendRequest(5, POSITION, List.of(), 6, 7, 8, null),
+              new AppendRequest.Admission(-9, 10),
+              null),
+          new AppendRequest(5, POSITION, List.of(), 6, 7, 8, null, null),
+          new AppendRequest(
+              5, POSITION, List.of(), 6, 7, 8, null, new AppendRequest.Fingerprint(-9, 10)),
           new AppendResponse(5, -6, true, 7, 8, 9, 11, new AppendResponse.Rejection(10, POSITION)),
           new AppendResponse(5, 6, false, 7, 8, 9, 11, null),
           new VoteRequest(5, VoteKind.COLD_START, -6, POSITION),
@@ -69,6 +72,7 @@ class RaftMessageCodecTest {
         .containsExactly(
             "0005ac020401ad02050202010206070801fffffffffffffff70a",
             "0005ac02040006070800",
+            "0a05fffffffffffffff7000000000000000aac02040006070800",
             "0105fffffffffffffffa010708090b010aac0204",
             "01050000000000000006000708090b00",
             "020502fffffffffffffffaac0204",

@@ -14,6 +14,7 @@ import io.revmirror.raft.model.SnapshotMetadata;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
@@ -232,7 +233,11 @@ class DamageRecoveryTest extends StorageTestBase {
 
   private static void damageRandomFile(SimulatedDisk disk, RandomGenerator random)
       throws IOException {
-    List<Path> paths = disk.listFiles();
+    List<Path> paths =
+        disk.copyImage().files().entrySet().stream()
+            .filter(file -> file.getValue().length > 0)
+            .map(Map.Entry::getKey)
+            .toList();
     Path path = paths.get(random.nextInt(paths.size()));
     try (DiskFile file = disk.openForWriting(path);
         DiskFile otherFile = disk.openForReading(paths.get(random.nextInt(paths.size())))) {

@@ -99,7 +99,12 @@ final class TestNode implements StorageListener, AutoCloseable {
     NodeStorage.Opened opened =
         scheduler.runUntilDone(
             NodeStorage.open(
-                config, environment, identity, environment.createEventLoop("core"), this));
+                config,
+                environment,
+                identity,
+                endpoint,
+                environment.createEventLoop("core"),
+                this));
     storage = opened.storage();
     recovered = opened.raftState();
     engine = opened.checkpoint().engine();

@@ -42,7 +42,7 @@ class ElectionLimitsTest {
   @AutoClose private SimulatedFleet fleet;
 
   @Test
-  void formerHostsOfAMovedMajorityElectNoLeader() throws IOException {
+  void copiesAtOtherEndpointsElectNoLeaderBesideTheOriginals() throws IOException {
     startFleet(3);
     List<Machine> formerHosts = new ArrayList<>();
     List<Machine> newHosts = new ArrayList<>();
@@ -59,16 +59,53 @@ class ElectionLimitsTest {
       movedNodes.add(startNode(nodeId, newEndpoints, newHosts.get(nodeId - 1)));
     }
     fleet.runInterval(5);
-    assertThat(movedNodes).allMatch(StoreNode::isReady);
+    assertThat(movedNodes).as("copies").noneMatch(StoreNode::isLeader);
 
     for (int nodeId = 1; nodeId <= 3; nodeId++) {
       fleet.startNode(nodeId);
     }
     fleet.runInterval(5);
 
-    ExpectedFailure.assertFails(
-        "former hosts that do not lead",
-        () -> assertThat(fleet.getFollowerIds()).as("former hosts that do not lead").hasSize(3));
+    assertThat(fleet.getFollowerIds()).as("originals that do not lead").hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodeOnTheDiskOfACloneExitsAndTheOthersCommit(boolean hasCheckpoint) throws IOException {
+    AdminClient admin = startFleet(3);
+    List<SimulatedDisk.Image> images = new ArrayList<>();
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      images.add(fleet.getNodeMachine(nodeId).getDisk().copyImage());
+    }
+    rebootOnImages(images);
+    for (int count = 0; count < 10; count++) {
+      fleet.scheduler.runUntilDone(admin.revokeIdentity("clone" + count, TIMEOUT));
+    }
+    if (hasCheckpoint) {
+      fleet.scheduler.runUntilDone(admin.compact(TIMEOUT));
+    }
+    SimulatedDisk.Image clonedImage = fleet.getNodeMachine(3).getDisk().copyImage();
+    rebootOnImages(images);
+
+    fleet.getNodeMachine(3).killProcess();
+    fleet.getNodeMachine(3).getDisk().restoreImage(clonedImage);
+    fleet.startNode(3);
+    fleet.scheduler.runForMillis(10_000);
+
+    assertThat(fleet.getNode(3).getTermination())
+        .failsWithin(Duration.ZERO)
+        .withThrowableThat()
+        .withMessageContaining("DIGEST_MISMATCH");
+    fleet.scheduler.runUntilDone(admin.revokeIdentity("original", TIMEOUT));
+  }
+
+  private void rebootOnImages(List<SimulatedDisk.Image> images) throws IOException {
+    for (int nodeId = 1; nodeId <= images.size(); nodeId++) {
+      fleet.getNodeMachine(nodeId).losePower();
+      fleet.getNodeMachine(nodeId).getDisk().restoreImage(images.get(nodeId - 1));
+      fleet.startNode(nodeId);
+    }
+    fleet.runInterval(5);
   }
 
   @ParameterizedTest
