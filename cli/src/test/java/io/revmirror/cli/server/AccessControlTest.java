@@ -66,7 +66,7 @@ import io.revmirror.protocol.commit.Guard;
 import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.protocol.commit.RetryTiming;
 import io.revmirror.protocol.commit.Write;
-import io.revmirror.protocol.propagation.FloorReport;
+import io.revmirror.protocol.propagation.MinRevisionReport;
 import io.revmirror.protocol.read.CountRequest;
 import io.revmirror.protocol.read.IndexedPointer;
 import io.revmirror.protocol.read.MultiGetRequest;
@@ -359,7 +359,7 @@ class AccessControlTest {
         List.of(
             new Subscribe(1, 0, Subscribe.Mode.REPLICA),
             new Probe(0, "", 0, 0),
-            new FloorReport(1, 1),
+            new MinRevisionReport(1, 1),
             new ManifestRequest(0, 0),
             new StatusRequest(),
             new ScanRequest(1, secretIndexId, KeyRange.ALL, false, 1, false),

@@ -39,10 +39,10 @@ import io.revmirror.protocol.commit.OpenSession;
 import io.revmirror.protocol.commit.ResolveRequest;
 import io.revmirror.protocol.commit.Resolved;
 import io.revmirror.protocol.commit.SessionOpened;
-import io.revmirror.protocol.propagation.FloorReport;
-import io.revmirror.protocol.propagation.FloorRequest;
 import io.revmirror.protocol.propagation.IssuersReply;
 import io.revmirror.protocol.propagation.IssuersRequest;
+import io.revmirror.protocol.propagation.MinRevisionReport;
+import io.revmirror.protocol.propagation.MinRevisionRequest;
 import io.revmirror.protocol.propagation.PropagationReply;
 import io.revmirror.protocol.propagation.PropagationRequest;
 import io.revmirror.protocol.read.CatalogReply;
@@ -168,8 +168,8 @@ final class MessageRegistry {
           new MessageType<>(171, IssuersReply.class, IssuersReply::readFrom),
           new MessageType<>(172, PropagationRequest.class, PropagationRequest::readFrom),
           new MessageType<>(173, PropagationReply.class, PropagationReply::readFrom),
-          new MessageType<>(174, FloorRequest.class, FloorRequest::readFrom),
-          new MessageType<>(175, FloorReport.class, FloorReport::readFrom));
+          new MessageType<>(174, MinRevisionRequest.class, MinRevisionRequest::readFrom),
+          new MessageType<>(175, MinRevisionReport.class, MinRevisionReport::readFrom));
 
   private static final Map<Integer, MessageType<?>> TYPES_BY_ID = indexTypes(MessageType::id);
   private static final Map<Class<?>, MessageType<?>> TYPES_BY_CLASS =

@@ -9,39 +9,39 @@ final class PermitHolder {
   private static final long RESEND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /** The last one is preferred: it carried the latest probe, and usually the stream. */
-  private final List<FloorChannel> channels = new ArrayList<>();
+  private final List<MinRevisionChannel> channels = new ArrayList<>();
 
   private long expiryNanos;
   private long resendNanos;
-  private long floor;
-  private long requestedFloor;
+  private long minRevision;
+  private long requestedMinRevision;
 
   PermitHolder(long nowNanos) {
     expiryNanos = nowNanos;
   }
 
-  void addChannel(FloorChannel channel) {
+  void addChannel(MinRevisionChannel channel) {
     channels.addFirst(channel);
   }
 
-  void removeChannel(FloorChannel channel) {
+  void removeChannel(MinRevisionChannel channel) {
     channels.remove(channel);
-    requestedFloor = floor;
+    requestedMinRevision = minRevision;
   }
 
-  void extendPermit(FloorChannel channel, long newExpiryNanos) {
+  void extendPermit(MinRevisionChannel channel, long newExpiryNanos) {
     channels.remove(channel);
     channels.addLast(channel);
     expiryNanos = newExpiryNanos;
   }
 
-  void raiseFloor(long revision) {
-    floor = Math.max(floor, revision);
+  void raiseMinRevision(long revision) {
+    minRevision = Math.max(minRevision, revision);
   }
 
   /** Returns the lowest revision at which a permit of this node may let the mirror begin a read. */
   long getMinReadableRevision(long nowNanos) {
-    return hasPermit(nowNanos) ? floor : Long.MAX_VALUE;
+    return hasPermit(nowNanos) ? minRevision : Long.MAX_VALUE;
   }
 
   boolean isUnused(long nowNanos) {
@@ -49,19 +49,19 @@ final class PermitHolder {
   }
 
   /** Keeps at most one request outstanding. An overdue one is repeated on another channel. */
-  void requestFloor(long revision, long nowNanos) {
+  void requestMinRevision(long revision, long nowNanos) {
     if (getMinReadableRevision(nowNanos) >= revision || channels.isEmpty()) {
       return;
     }
-    if (requestedFloor > floor) {
+    if (requestedMinRevision > minRevision) {
       if (nowNanos - resendNanos < 0) {
         return;
       }
       channels.addFirst(channels.removeLast());
     }
-    requestedFloor = revision;
+    requestedMinRevision = revision;
     resendNanos = nowNanos + RESEND_INTERVAL_NANOS;
-    channels.getLast().requestFloor(revision);
+    channels.getLast().requestMinRevision(revision);
   }
 
   private boolean hasPermit(long nowNanos) {

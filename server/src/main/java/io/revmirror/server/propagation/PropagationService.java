@@ -79,7 +79,7 @@ public final class PropagationService {
               ErrorCode.NOT_READY,
               "node " + raft.getContext().getNodeId() + " has not reached revision " + revision));
     } else if (SkippedRange.isLost(revision, raft.getSkippedRanges())) {
-      // A mirror that raised its floor to that revision would count as having seen it.
+      // A mirror that raised its minimum revision to that revision would count as having seen it.
       receiver.accept(SkippedRange.createRefusal(revision));
     } else {
       long nonce = driver.getRaft().getReadRequesters().getOwnNonce();

@@ -2,7 +2,7 @@ package io.revmirror.server.propagation;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.revmirror.protocol.propagation.FloorReport;
+import io.revmirror.protocol.propagation.MinRevisionReport;
 import io.revmirror.protocol.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,7 +35,7 @@ public final class ReadPermits {
   /** The key is a {@link HolderKey}, or the channel of a mirror that sends no reports. */
   private final Map<Object, PermitHolder> holdersByKey = new LinkedHashMap<>();
 
-  private final Map<FloorChannel, PermitHolder> holdersByChannel = new HashMap<>();
+  private final Map<MinRevisionChannel, PermitHolder> holdersByChannel = new HashMap<>();
   private final List<Waiter> waiters = new ArrayList<>();
   private boolean isUpdateQueued;
   private boolean isPollScheduled;
@@ -46,23 +46,24 @@ public final class ReadPermits {
   }
 
   /** Records a permit. Call it before starting the read that answers the probe. */
-  public void recordProbe(FloorChannel channel) {
+  public void recordProbe(MinRevisionChannel channel) {
     loop.execute(
         () ->
             bindChannel(channel, channel)
                 .extendPermit(channel, nanoClock.getAsLong() + PERMIT_NANOS));
   }
 
-  public void recordReport(FloorChannel channel, String identityName, FloorReport report) {
+  public void recordReport(
+      MinRevisionChannel channel, String identityName, MinRevisionReport report) {
     loop.execute(
         () -> {
           bindChannel(channel, new HolderKey(identityName, report.holderId()))
-              .raiseFloor(report.revision());
+              .raiseMinRevision(report.revision());
           queueUpdate();
         });
   }
 
-  public void removeChannel(FloorChannel channel) {
+  public void removeChannel(MinRevisionChannel channel) {
     loop.execute(
         () -> {
           PermitHolder holder = holdersByChannel.remove(channel);
@@ -75,8 +76,8 @@ public final class ReadPermits {
   }
 
   /**
-   * Runs {@code callback} once each current permit has expired or its holder has a floor of at
-   * least {@code revision}, which this node must have published.
+   * Runs {@code callback} once each current permit has expired or its holder has a minimum revision
+   * of at least {@code revision}, which this node must have published.
    */
   void waitForHolders(long revision, Runnable callback) {
     loop.checkThread();
@@ -85,7 +86,7 @@ public final class ReadPermits {
   }
 
   /** Only the first call for {@code channel} uses {@code key}. */
-  private PermitHolder bindChannel(FloorChannel channel, Object key) {
+  private PermitHolder bindChannel(MinRevisionChannel channel, Object key) {
     PermitHolder holder = holdersByChannel.get(channel);
     if (holder == null) {
       holder = holdersByKey.computeIfAbsent(key, _ -> new PermitHolder(nanoClock.getAsLong()));
@@ -113,7 +114,7 @@ public final class ReadPermits {
     long maxAwaitedRevision = waiters.stream().mapToLong(Waiter::revision).max().orElse(0);
     long minReadableRevision = Long.MAX_VALUE;
     for (PermitHolder holder : holdersByKey.values()) {
-      holder.requestFloor(maxAwaitedRevision, nowNanos);
+      holder.requestMinRevision(maxAwaitedRevision, nowNanos);
       minReadableRevision = Math.min(minReadableRevision, holder.getMinReadableRevision(nowNanos));
     }
     releaseWaiters(minReadableRevision, nowNanos);

@@ -17,8 +17,8 @@ import io.revmirror.protocol.commit.OpenSession;
 import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.protocol.commit.ResolveRequest;
 import io.revmirror.protocol.commit.Write;
-import io.revmirror.protocol.propagation.FloorReport;
 import io.revmirror.protocol.propagation.IssuersRequest;
+import io.revmirror.protocol.propagation.MinRevisionReport;
 import io.revmirror.protocol.propagation.PropagationRequest;
 import io.revmirror.protocol.read.CloseView;
 import io.revmirror.protocol.read.DelayProbe;
@@ -94,7 +94,7 @@ final class AccessPolicy {
           Subscribe _,
           StreamDemand _,
           FetchRequest _,
-          FloorReport _,
+          MinRevisionReport _,
           SnapshotRequest _,
           StatusRequest _ ->
           identity.canReadAll() ? null : createPrefixDenial(identity);

@@ -15,8 +15,8 @@ import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.MirrorProgress;
 import io.revmirror.protocol.commit.OpenSession;
 import io.revmirror.protocol.commit.ResolveRequest;
-import io.revmirror.protocol.propagation.FloorReport;
 import io.revmirror.protocol.propagation.IssuersRequest;
+import io.revmirror.protocol.propagation.MinRevisionReport;
 import io.revmirror.protocol.propagation.PropagationRequest;
 import io.revmirror.protocol.read.CloseView;
 import io.revmirror.protocol.read.DelayProbe;
@@ -127,7 +127,7 @@ final class ClientConnection {
           store.getPropagation().listIssuers(revision, inFlight.beginRequest(requestId, 0));
       case PropagationRequest(long revision) ->
           store.getPropagation().confirmPropagation(revision, inFlight.beginRequest(requestId, 0));
-      case FloorReport report -> probes.recordReport(report);
+      case MinRevisionReport report -> probes.recordReport(report);
       case Probe probe -> answerProbe(probe, inFlight.beginRequest(requestId, 0));
       case DelayProbe _ -> answerDelayProbe(inFlight.beginRequest(requestId, 0));
       case ViewRequest read ->

@@ -4,13 +4,13 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.admin.MirrorStatus;
-import io.revmirror.protocol.propagation.FloorReport;
-import io.revmirror.protocol.propagation.FloorRequest;
+import io.revmirror.protocol.propagation.MinRevisionReport;
+import io.revmirror.protocol.propagation.MinRevisionRequest;
 import io.revmirror.protocol.read.Probe;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.stream.StreamDemand;
 import io.revmirror.server.consensus.RaftHandle;
-import io.revmirror.server.propagation.FloorChannel;
+import io.revmirror.server.propagation.MinRevisionChannel;
 import io.revmirror.server.propagation.ReadPermits;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Records the permits of one connection's probes, and describes the client to operators.
  * Thread-safe.
  */
-final class ProbeTracker implements FloorChannel {
+final class ProbeTracker implements MinRevisionChannel {
   private static final int MAX_LABEL_LENGTH = 100;
 
   private record ReceivedProbe(Probe probe, long nodeRevision, long timeNanos) {}
@@ -47,17 +47,17 @@ final class ProbeTracker implements FloorChannel {
   }
 
   @Override
-  public void requestFloor(long revision) {
+  public void requestMinRevision(long revision) {
     connection
         .getEventLoop()
         .execute(
             () -> {
               demandHandler.accept(new StreamDemand(revision, 0));
-              connection.send(Connection.PUSH_REQUEST_ID, new FloorRequest(revision));
+              connection.send(Connection.PUSH_REQUEST_ID, new MinRevisionRequest(revision));
             });
   }
 
-  void recordReport(FloorReport report) {
+  void recordReport(MinRevisionReport report) {
     permits.recordReport(this, connection.getIdentity().name(), report);
   }
 

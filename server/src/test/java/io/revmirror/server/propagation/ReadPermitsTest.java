@@ -2,7 +2,7 @@ package io.revmirror.server.propagation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.revmirror.protocol.propagation.FloorReport;
+import io.revmirror.protocol.propagation.MinRevisionReport;
 import io.revmirror.server.commit.ManualRuntime;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,8 +16,8 @@ class ReadPermitsTest {
   private final ReadPermits permits = new ReadPermits(runtime, runtime::nanoTime);
   private final List<String> requests = new ArrayList<>();
   private final List<Long> confirmedRevisions = new ArrayList<>();
-  private final FloorChannel stream = revision -> requests.add("stream " + revision);
-  private final FloorChannel control = revision -> requests.add("control " + revision);
+  private final MinRevisionChannel stream = revision -> requests.add("stream " + revision);
+  private final MinRevisionChannel control = revision -> requests.add("control " + revision);
 
   @Test
   void mirrorWithoutReportsIsWaitedForDespiteLaterProbes() {
@@ -36,9 +36,9 @@ class ReadPermitsTest {
   void concurrentWaitersShareRequests() {
     connectMirror();
     List.of(5L, 6L, 7L).forEach(this::startWaiter);
-    reportFloor(stream, "mirror", 5);
+    reportMinRevision(stream, "mirror", 5);
     assertThat(confirmedRevisions).containsExactly(5L);
-    reportFloor(stream, "mirror", 9);
+    reportMinRevision(stream, "mirror", 9);
     startWaiter(8);
     assertThat(confirmedRevisions).containsExactly(5L, 6L, 7L, 8L);
     assertThat(requests).containsExactly("stream 5", "stream 7");
@@ -58,18 +58,18 @@ class ReadPermitsTest {
   void anotherIdentityCannotReportForTheHolder() {
     connectMirror();
     startWaiter(5);
-    reportFloor(_ -> {}, "other", 5);
+    reportMinRevision(_ -> {}, "other", 5);
     assertThat(confirmedRevisions).isEmpty();
   }
 
   private void connectMirror() {
-    reportFloor(control, "mirror", 0);
-    reportFloor(stream, "mirror", 0);
+    reportMinRevision(control, "mirror", 0);
+    reportMinRevision(stream, "mirror", 0);
     permits.recordProbe(stream);
   }
 
-  private void reportFloor(FloorChannel channel, String identityName, long revision) {
-    permits.recordReport(channel, identityName, new FloorReport(HOLDER_ID, revision));
+  private void reportMinRevision(MinRevisionChannel channel, String identityName, long revision) {
+    permits.recordReport(channel, identityName, new MinRevisionReport(HOLDER_ID, revision));
     runtime.advanceTime(Duration.ZERO);
   }
 

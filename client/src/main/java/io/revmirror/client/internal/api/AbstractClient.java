@@ -69,12 +69,12 @@ abstract class AbstractClient implements Client {
   public final <T extends @Nullable Object> CompletableFuture<ReadResult<T>> readFreshAsync(
       Function<View, T> reader) {
     TransactionScope.requireOutsideBody();
-    long floor = getBackend().getMinReadRevision();
+    long minRevision = getBackend().getMinReadRevision();
     return getContext()
         .continueOnExecutor(
             getBackend().waitUntilFresh(),
             getContext().getConfig().readTimeoutNanos(),
-            _ -> runReader(0, floor, reader));
+            _ -> runReader(0, minRevision, reader));
   }
 
   @Override
@@ -234,14 +234,15 @@ abstract class AbstractClient implements Client {
   }
 
   private CompletableFuture<IndexCatalog> readFreshCatalog() {
-    long floor = getBackend().getMinReadRevision();
+    long minRevision = getBackend().getMinReadRevision();
     return getContext()
         .continueOnExecutor(
             getContext().getJobExecutor(),
             getBackend().waitUntilFresh(),
             getContext().getConfig().readTimeoutNanos(),
             _ ->
-                runReader(0, floor, view -> ((DefaultView) view).getSource().getCatalog()).value());
+                runReader(0, minRevision, view -> ((DefaultView) view).getSource().getCatalog())
+                    .value());
   }
 
   private long waitForMinRevision(long minRevision) {

@@ -70,7 +70,7 @@ public final class NodeLink implements RpcListener {
   private final BiConsumer<RpcConnection, Message> pushHandler;
 
   private @Nullable RpcConnection connection;
-  private @Nullable SilenceDetector silenceDetector;
+  private @Nullable ReceiveTimer receiveTimer;
 
   /** Whether the connection is silent and a dial to replace it has failed. */
   private boolean isUnresponsive;
@@ -199,7 +199,7 @@ public final class NodeLink implements RpcListener {
     drainingConnections.remove(source);
     if (source.equals(connection)) {
       connection = null;
-      silenceDetector = null;
+      receiveTimer = null;
       isUnresponsive = false;
       nextDialNanos = isMisdirected ? context.getNanoTime() : nextDialNanos;
       isMisdirected = false;
@@ -280,15 +280,15 @@ public final class NodeLink implements RpcListener {
    * @param expectedClusterId null while the client is not bound
    */
   void checkLiveness(@Nullable UUID expectedClusterId) {
-    if (silenceDetector == null) {
+    if (receiveTimer == null) {
       return;
     }
     isMisdirected =
         !getConnection().getWelcome().clusterId().equals(expectedClusterId)
             || topology.members().stream()
                 .anyMatch(member -> member.endpoint().equals(endpoint) && member.id() != nodeId);
-    silenceDetector.countTick();
-    if (silenceDetector.isHeartbeatDue()) {
+    receiveTimer.countTick();
+    if (receiveTimer.isHeartbeatDue()) {
       var _ = getConnection().call(new DelayProbe(), HANDSHAKE_TIMEOUT_NANOS);
     }
     if (hasResumed()) {
@@ -332,7 +332,7 @@ public final class NodeLink implements RpcListener {
   }
 
   private boolean isSilent() {
-    return silenceDetector != null && silenceDetector.isSilent();
+    return receiveTimer != null && receiveTimer.isSilent();
   }
 
   private Optional<CertificateStatus> getCertificate() {
@@ -351,7 +351,7 @@ public final class NodeLink implements RpcListener {
       postponeRedial();
       return;
     }
-    if (silenceDetector != null && silenceDetector.tryStartGracePeriod()) {
+    if (receiveTimer != null && receiveTimer.tryStartGracePeriod()) {
       // A node that resumes from a pause answers a handshake before the earlier heartbeat.
       opened.close();
       nextDialNanos = context.getNanoTime() + MAX_BACKOFF_NANOS;
@@ -367,7 +367,7 @@ public final class NodeLink implements RpcListener {
     connection = opened;
     connectedNanos = context.getNanoTime();
     isMisdirected = false;
-    silenceDetector = new SilenceDetector(opened);
+    receiveTimer = new ReceiveTimer(opened);
     dialedCertificate = certificate;
     revokedNames = List.of();
     hasRevokedNames = false;

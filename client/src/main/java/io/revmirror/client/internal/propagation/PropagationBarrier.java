@@ -24,9 +24,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A mirror reads only under a read permit, the answer to a probe. A leader lists the node
  * processes that may have issued one below the revision. Each of them either confirms that its
- * holders have raised their floors, or is waited for until its permits have expired. Both
- * statements stay true once made, so the requests are concurrent, and no later change of leader or
- * membership matters.
+ * holders have raised their minimum revisions, or is waited for until its permits have expired.
+ * Both statements stay true once made, so the requests are concurrent, and no later change of
+ * leader or membership matters.
  */
 final class PropagationBarrier {
   /** A node waits up to 2 s for the revision, and then about as long for its holders. */

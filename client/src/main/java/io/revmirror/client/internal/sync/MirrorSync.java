@@ -18,7 +18,7 @@ import io.revmirror.client.internal.trace.TransactionTracer;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.protocol.Message;
-import io.revmirror.protocol.propagation.FloorRequest;
+import io.revmirror.protocol.propagation.MinRevisionRequest;
 import io.revmirror.protocol.read.Probe;
 import io.revmirror.protocol.read.ProbeReply;
 import io.revmirror.protocol.rpc.RpcConnection;
@@ -54,7 +54,7 @@ public final class MirrorSync
   private final StreamFollower follower;
   private final StreamHedger hedger;
   private final Prober prober;
-  private final FloorReporter floorReporter;
+  private final MinRevisionReporter minRevisionReporter;
   private final ProgressReporter progressReporter;
   private final ReplicaWaiters waiters;
   private final EngineLoader loader;
@@ -74,10 +74,15 @@ public final class MirrorSync
     loader = new EngineLoader(context, cluster, state);
     follower = new StreamFollower(context, cluster, replica, this);
     hedger = new StreamHedger(context.getLoop(), context::getNanoTime, follower::fetchBatches);
-    floorReporter = new FloorReporter(context, cluster, follower.getSeed());
+    minRevisionReporter = new MinRevisionReporter(context, cluster, follower.getSeed());
     prober =
         new Prober(
-            context, cluster, follower, floorReporter, this::createProbe, this::onProbeAnswered);
+            context,
+            cluster,
+            follower,
+            minRevisionReporter,
+            this::createProbe,
+            this::onProbeAnswered);
     this.progressReporter = new ProgressReporter(context, cluster);
     waiters =
         new ReplicaWaiters(
@@ -154,8 +159,8 @@ public final class MirrorSync
   }
 
   @Override
-  public void onFloorRequested(RpcConnection connection, long revision) {
-    floorReporter.answerRequest(connection, revision, waiters);
+  public void onMinRevisionRequested(RpcConnection connection, long revision) {
+    minRevisionReporter.answerRequest(connection, revision, waiters);
   }
 
   @Override
@@ -226,8 +231,8 @@ public final class MirrorSync
   }
 
   private void onPush(RpcConnection connection, Message message) {
-    if (message instanceof FloorRequest(long revision)) {
-      onFloorRequested(connection, revision);
+    if (message instanceof MinRevisionRequest(long revision)) {
+      onMinRevisionRequested(connection, revision);
     }
   }
 
@@ -277,7 +282,7 @@ public final class MirrorSync
 
   private void onClose() {
     replica.stopServing();
-    floorReporter.releaseLeases();
+    minRevisionReporter.releasePermits();
     Engine intact = state.intactEngine;
     if (intact == null && replica.getEngine() != null) {
       discardCopy();

@@ -31,7 +31,7 @@ final class Prober {
   private final ClientContext context;
   private final ClusterConnections cluster;
   private final StreamFollower follower;
-  private final FloorReporter floorReporter;
+  private final MinRevisionReporter minRevisionReporter;
   private final Supplier<Probe> probeFactory;
   private final Consumer<AnsweredProbe> answerHandler;
   private long lastSentSequence;
@@ -44,13 +44,13 @@ final class Prober {
       ClientContext context,
       ClusterConnections cluster,
       StreamFollower follower,
-      FloorReporter floorReporter,
+      MinRevisionReporter minRevisionReporter,
       Supplier<Probe> probeFactory,
       Consumer<AnsweredProbe> answerHandler) {
     this.context = context;
     this.cluster = cluster;
     this.follower = follower;
-    this.floorReporter = floorReporter;
+    this.minRevisionReporter = minRevisionReporter;
     this.probeFactory = probeFactory;
     this.answerHandler = answerHandler;
     context.addComponent(this::onTick, () -> {});
@@ -96,7 +96,7 @@ final class Prober {
   }
 
   private void sendProbeTo(RpcConnection connection) {
-    floorReporter.registerConnection(connection);
+    minRevisionReporter.registerConnection(connection);
     long sequence = lastSentSequence;
     long sentNanos = context.getNanoTime();
     Probe probe = probeFactory.get();

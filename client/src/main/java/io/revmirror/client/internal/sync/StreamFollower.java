@@ -11,7 +11,7 @@ import io.revmirror.client.internal.TransferTimeout;
 import io.revmirror.client.internal.cluster.ClusterConnections;
 import io.revmirror.client.internal.cluster.DelayMonitor;
 import io.revmirror.client.internal.cluster.NodeLink;
-import io.revmirror.client.internal.cluster.SilenceDetector;
+import io.revmirror.client.internal.cluster.ReceiveTimer;
 import io.revmirror.client.internal.replica.Replica;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.batch.ChangeBatch;
@@ -19,7 +19,7 @@ import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.cluster.Topology;
-import io.revmirror.protocol.propagation.FloorRequest;
+import io.revmirror.protocol.propagation.MinRevisionRequest;
 import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.rpc.RpcException;
 import io.revmirror.protocol.rpc.RpcListener;
@@ -65,7 +65,7 @@ final class StreamFollower implements RpcListener {
 
     void onSubscribed();
 
-    void onFloorRequested(RpcConnection connection, long revision);
+    void onMinRevisionRequested(RpcConnection connection, long revision);
 
     /** Receives consecutive batches that arrived together. */
     void onBatches(List<ChangeBatch> batches);
@@ -77,10 +77,7 @@ final class StreamFollower implements RpcListener {
   }
 
   private record Source(
-      NodeLink link,
-      RpcConnection connection,
-      SourceMonitor monitor,
-      SilenceDetector silenceDetector) {}
+      NodeLink link, RpcConnection connection, SourceMonitor monitor, ReceiveTimer receiveTimer) {}
 
   private final ClientContext context;
   private final ClusterConnections cluster;
@@ -131,7 +128,7 @@ final class StreamFollower implements RpcListener {
   }
 
   boolean isSourceSilent() {
-    return source != null && source.silenceDetector().isSilent();
+    return source != null && source.receiveTimer().isSilent();
   }
 
   /** Returns the seed of this mirror's order of preference among nodes. */
@@ -222,7 +219,8 @@ final class StreamFollower implements RpcListener {
       case BatchFrame frame -> receiveBatch(connection, frame.batch());
       case CompressedBatchFrame frame ->
           frame.batches().forEach(batch -> receiveBatch(connection, batch));
-      case FloorRequest(long revision) -> observer.onFloorRequested(connection, revision);
+      case MinRevisionRequest(long revision) ->
+          observer.onMinRevisionRequested(connection, revision);
       case Topology topology -> source.link().expectTopology(topology);
       case Failure failure ->
           onStreamFailed(
@@ -258,7 +256,7 @@ final class StreamFollower implements RpcListener {
 
   private void onTick() {
     if (source != null) {
-      source.silenceDetector().countTick();
+      source.receiveTimer().countTick();
       boolean isServing = replica.getState(context.getNanoTime()) == MirrorState.READY;
       if (isServing && context.hasPassed(lastDialNanos + SUBSCRIBE_TIMEOUT_NANOS)) {
         resetTriedNodes();
@@ -320,7 +318,7 @@ final class StreamFollower implements RpcListener {
             link,
             connection,
             new SourceMonitor(engine.getRevision()),
-            new SilenceDetector(connection));
+            new ReceiveTimer(connection));
     sourceNodeId = link.getNodeId();
     // On loopback, receiving a byte costs less than decompressing it.
     Subscribe.Mode mode =

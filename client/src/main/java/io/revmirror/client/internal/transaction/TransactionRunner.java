@@ -84,8 +84,8 @@ public final class TransactionRunner {
   }
 
   /**
-   * Establishes P6 for a saved commit. The floor rises only after the wait, so other readers are
-   * held up only if the wait has timed out.
+   * Establishes P6 for a saved commit. The minimum revision rises only after the wait, so other
+   * readers are held up only if the wait has timed out.
    */
   CompletableFuture<?> makeVisible(long revision, long ownSessionId) {
     return backend

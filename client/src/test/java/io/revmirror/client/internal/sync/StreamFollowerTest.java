@@ -133,7 +133,7 @@ class StreamFollowerTest implements StreamFollower.Observer {
   public void onSubscribed() {}
 
   @Override
-  public void onFloorRequested(RpcConnection connection, long revision) {}
+  public void onMinRevisionRequested(RpcConnection connection, long revision) {}
 
   @Override
   public void onBatches(List<ChangeBatch> batches) {

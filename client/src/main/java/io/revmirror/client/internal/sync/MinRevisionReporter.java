@@ -4,23 +4,23 @@ import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.Futures;
 import io.revmirror.client.internal.cluster.ClusterConnections;
 import io.revmirror.client.internal.replica.ReplicaWaiters;
-import io.revmirror.protocol.propagation.FloorReport;
+import io.revmirror.protocol.propagation.MinRevisionReport;
 import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.stream.StreamDemand;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The mirror's side of the revocation barrier. It reports the revision floor of the process, which
- * every read checks and which survives a reload. Loop-confined.
+ * The mirror's side of the revocation barrier. It reports the minimum revision of the process,
+ * which every read checks and which survives a reload. Loop-confined.
  */
-final class FloorReporter {
+final class MinRevisionReporter {
   private final ClientContext context;
   private final ClusterConnections cluster;
   private final long holderId;
   private final List<RpcConnection> connections = new ArrayList<>();
 
-  FloorReporter(ClientContext context, ClusterConnections cluster, long holderId) {
+  MinRevisionReporter(ClientContext context, ClusterConnections cluster, long holderId) {
     this.context = context;
     this.cluster = cluster;
     this.holderId = holderId;
@@ -35,30 +35,32 @@ final class FloorReporter {
     if (!connections.contains(connection)) {
       connections.removeIf(registered -> !registered.isOpen());
       connections.add(connection);
-      connection.push(new FloorReport(holderId, 0));
+      connection.push(new MinRevisionReport(holderId, 0));
     }
   }
 
   /**
-   * Raises the floor only after a serving copy has {@code revision}, so that no read waits for it.
+   * Raises the minimum revision only after a serving copy has {@code revision}, so that no read
+   * waits for it.
    */
   void answerRequest(RpcConnection connection, long revision, ReplicaWaiters waiters) {
     if (cluster.isCurrent(connection) && cluster.tryRecordRevision(connection, revision)) {
       Futures.addCallback(
           waiters.waitForRevision(new StreamDemand(revision, 0), /* isPending= */ false),
-          (_, _) -> context.getLoop().execute(() -> reportFloor(connection, revision)));
+          (_, _) -> context.getLoop().execute(() -> reportMinRevision(connection, revision)));
     }
   }
 
   /** Tells all nodes that this mirror has stopped serving for good. */
-  void releaseLeases() {
-    connections.forEach(connection -> connection.push(new FloorReport(holderId, Long.MAX_VALUE)));
+  void releasePermits() {
+    connections.forEach(
+        connection -> connection.push(new MinRevisionReport(holderId, Long.MAX_VALUE)));
   }
 
-  private void reportFloor(RpcConnection connection, long revision) {
+  private void reportMinRevision(RpcConnection connection, long revision) {
     if (cluster.isCurrent(connection)) {
       cluster.raiseMinReadRevision(revision);
-      connection.push(new FloorReport(holderId, cluster.getMinReadRevision()));
+      connection.push(new MinRevisionReport(holderId, cluster.getMinReadRevision()));
     }
   }
 }

@@ -8,10 +8,10 @@ import io.revmirror.protocol.Message;
  * Pushed by a mirror that will never begin a read below {@code revision}. The first one on a
  * connection precedes its probes, and assigns their permits to the random {@code holderId}.
  */
-public record FloorReport(long holderId, long revision) implements Message {
+public record MinRevisionReport(long holderId, long revision) implements Message {
 
-  public static FloorReport readFrom(ByteReader reader) {
-    return new FloorReport(reader.readLong(), reader.readVarLong());
+  public static MinRevisionReport readFrom(ByteReader reader) {
+    return new MinRevisionReport(reader.readLong(), reader.readVarLong());
   }
 
   @Override

@@ -6,10 +6,11 @@ import io.revmirror.client.internal.ClientContext;
 import io.revmirror.protocol.rpc.RpcConnection;
 
 /**
- * Detects a connection that receives nothing, not even part of a message, and so may be half-open.
- * It counts ticks instead of time, which excludes a pause of this process. Loop-confined.
+ * Times out a connection that receives nothing, not even part of a message, and so may be
+ * half-open. It counts ticks instead of time, which excludes a pause of this process.
+ * Loop-confined.
  */
-public final class SilenceDetector {
+public final class ReceiveTimer {
   private static final long HEARTBEAT_TICKS = SECONDS.toNanos(2) / ClientContext.TICK_NANOS;
 
   /** Leaves 3 s for the reply to a heartbeat, which a node without a leader refuses after 2 s. */
@@ -20,7 +21,7 @@ public final class SilenceDetector {
   private long idleTicks;
   private boolean hasStartedGracePeriod;
 
-  public SilenceDetector(RpcConnection connection) {
+  public ReceiveTimer(RpcConnection connection) {
     this.connection = connection;
   }
 
