@@ -120,9 +120,7 @@ class TypedQueryTest {
     static final AtomicBoolean IS_EXPIRED = new AtomicBoolean();
 
     public String user = "ann";
-
-    @JsonProperty(access = JsonProperty.Access.WRITE_ONLY)
-    public UUID token = UUID.randomUUID();
+    boolean isRevoked;
 
     public String getState() {
       return IS_EXPIRED.get() ? "expired" : null;
@@ -130,43 +128,27 @@ class TypedQueryTest {
   }
 
   @Test
-  void rowWithVaryingMembersRefusesAMergeButIsReplacedAndDeleted(@TempDir Path directory)
+  void putThatWouldLoseAFieldIsRefusedAndChangesNothing(@TempDir Path directory)
       throws IOException {
     Table<Session> sessions = Table.ofJson("sessions/", Session.class);
-    Query<Session> expired = sessions.getIndex("state").select("expired");
     try (ClientFixture fixture = new ClientFixture(directory, 1)) {
-      fixture.createIndex(IndexSpec.of("state", "sessions/", IndexField.ofJson("/state")));
       for (Client client : List.of(fixture.connectStoreClient(), fixture.connectMirror())) {
-        Session.IS_EXPIRED.set(true);
         client.put(sessions, "a", new Session());
-        client.put(sessions, "b", new Session());
-
         Session session = client.readFresh(view -> view.get(sessions, "a")).value().orElseThrow();
-        Runnable merge =
-            () ->
-                client.write(
-                    txn -> {
-                      assertThat(txn.get(sessions, "a")).isPresent();
-                      txn.put(sessions, "a", session);
-                    });
         session.user = "bob";
-        assertThatThrownBy(merge::run)
-            .hasMessageContainingAll("sessions/a", "/token", "constant initial value");
+        session.isRevoked = true;
+
+        assertThatThrownBy(
+                () ->
+                    client.write(
+                        txn -> {
+                          assertThat(txn.get(sessions, "a")).isPresent();
+                          txn.put(sessions, "a", session);
+                        }))
+            .hasMessageContainingAll("sessions/a", "/isRevoked", "transient");
+        assertFailsWith(ErrorCode.INVALID_VALUE, () -> client.put(sessions, "a", session));
         assertThat(client.readFresh(view -> view.get(sessions, "a")).value().orElseThrow().user)
             .isEqualTo("ann");
-        session.token = USER;
-        assertThatThrownBy(merge::run).hasMessageContainingAll("sessions/a", "/token");
-
-        client.write(
-            txn -> {
-              assertThat(txn.get(sessions, "a")).isPresent();
-              txn.replace(sessions, "a", session);
-              txn.delete(sessions, "b");
-            });
-        assertThat(client.readFresh(view -> view.get(sessions, "a")).value().orElseThrow().user)
-            .isEqualTo("bob");
-        assertThat(client.readFresh(view -> view.findKeys(expired)).value()).containsExactly("a");
-        assertThat(client.readFresh(view -> view.get(sessions, "b")).value()).isEmpty();
       }
     }
   }
@@ -176,7 +158,7 @@ class TypedQueryTest {
       throws IOException {
     Table<Session> sessions = Table.ofJson("sessions/", Session.class);
     Table<ObjectNode> trees = Table.ofJson("sessions/", ObjectNode.class);
-    Query<Session> expired = sessions.getIndex("state").select("expired");
+    Query<ObjectNode> expired = trees.getIndex("state").select("expired");
     try (ClientFixture fixture = new ClientFixture(directory, 1)) {
       fixture.createIndex(IndexSpec.of("state", "sessions/", IndexField.ofJson("/state")));
       for (Client client : List.of(fixture.connectStoreClient(), fixture.connectMirror())) {
@@ -184,6 +166,12 @@ class TypedQueryTest {
         for (String key : List.of("a", "b", "c")) {
           client.put(sessions, key, new Session());
         }
+        assertThatThrownBy(
+                () ->
+                    client.readFresh(
+                        view -> view.count(sessions.getIndex("state").select("expired"))))
+            .isInstanceOf(IllegalArgumentException.class)
+            .hasMessageContainingAll("index state", "/state", "give the member a getter");
         Session.IS_EXPIRED.set(true);
         assertThatThrownBy(() -> client.readFresh(view -> view.get(sessions, "a")))
             .hasMessageContainingAll("sessions/a", "/state", "replace the row", "JsonNode");

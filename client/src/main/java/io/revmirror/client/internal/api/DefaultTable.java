@@ -13,6 +13,7 @@ import io.revmirror.client.internal.codec.CatalogSource;
 import io.revmirror.client.internal.codec.JsonCodec;
 import io.revmirror.client.internal.codec.QueryValues;
 import io.revmirror.client.internal.codec.Utf8Codec;
+import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.StoredRow;
@@ -110,6 +111,13 @@ final class DefaultTable<T> extends Table<T> {
   /** Returns null unless this is a JSON table. */
   @Nullable QueryValues getQueryValues() {
     return codec instanceof JsonCodec<T> json ? json.getQueryValues() : null;
+  }
+
+  /** Throws {@code IllegalArgumentException} if a query of {@code index} could miss rows. */
+  void checkIndex(IndexSpec index) {
+    if (codec instanceof JsonCodec<T> json) {
+      json.checkIndex(index);
+    }
   }
 
   /** Returns false if {@link #encodeValue} is known to ignore {@code previousBytes}. */

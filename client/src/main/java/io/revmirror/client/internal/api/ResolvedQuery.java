@@ -54,6 +54,7 @@ record ResolvedQuery(int space, KeyRange range) {
               narrowRange(query, range, bound -> KeyRange.ofKey(encodeKey(query.table, bound))));
       case DefaultQuery.IndexSelector(String indexName, Object[] values) -> {
         IndexDefinition index = getReadyIndex(source, indexName);
+        query.table.checkIndex(index.spec());
         yield resolveIndexQuery(
             QueryConversion.convertBounds(query, index.spec().fields(), values.length),
             index,

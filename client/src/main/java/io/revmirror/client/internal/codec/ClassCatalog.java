@@ -1,11 +1,12 @@
 package io.revmirror.client.internal.codec;
 
 import io.revmirror.client.internal.codec.ClassDescription.Property;
+import io.revmirror.client.internal.codec.decoder.TypeDescription;
+import io.revmirror.client.internal.codec.decoder.TypeDescription.BeanType;
+import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -13,16 +14,17 @@ import org.jspecify.annotations.Nullable;
 /** A thread-safe cache of one mapper's class descriptions. */
 final class ClassCatalog {
   private final JsonBinding<?> binding;
-  private final MemberScope scope;
   private final Map<Type, ClassDescription> descriptions = new ConcurrentHashMap<>();
+  private final Map<Class<?>, ClassLayout> layouts = new ConcurrentHashMap<>();
 
-  ClassCatalog(JsonBinding<?> binding, MemberScope scope) {
+  ClassCatalog(JsonBinding<?> binding) {
     this.binding = binding;
-    this.scope = scope;
   }
 
   static boolean isApplicationClass(Class<?> type) {
-    return !type.isArray() && !type.getPackageName().startsWith("java.");
+    return !type.isArray()
+        && type.getClassLoader() != null
+        && !ClassLoader.getPlatformClassLoader().equals(type.getClassLoader());
   }
 
   ClassDescription getDescription(Class<?> type) {
@@ -43,40 +45,46 @@ final class ClassCatalog {
         : null;
   }
 
-  /**
-   * Returns the property that {@code type} reads from member {@code name}, preceded by the
-   * {@code @JsonUnwrapped} properties that lead to it. The list is empty if there is none.
-   */
-  List<Property> findPropertyPath(Class<?> type, String name) {
-    // The members of a map or JsonNode are keys, even if a getter has the same name.
-    return Map.class.isAssignableFrom(type) || binding.getVersion().containsClass(type)
-        ? List.of()
-        : findPropertyPath(type, name, new HashSet<>());
+  ClassLayout getLayout(Class<?> type) {
+    ClassLayout layout = layouts.get(type);
+    return layout != null ? layout : layouts.computeIfAbsent(type, this::createLayout);
   }
 
-  private List<Property> findPropertyPath(Class<?> type, String name, Set<Property> visited) {
-    ClassDescription description = getDescription(type);
-    Property property = description.findProperty(name);
-    if (property != null && property.toUnwrappedName() == null) {
-      return List.of(property);
+  /**
+   * Returns whether the non-recursive record {@code type} has, at any depth, a member that the
+   * mapper writes from another method than a component's accessor.
+   */
+  boolean hasCustomGetter(Class<?> type) {
+    if (!type.isRecord()) {
+      return false;
     }
-    for (Property outer : description.properties()) {
-      String innerName = outer.findUnwrappedName(name);
-      if (innerName != null && visited.add(outer)) {
-        List<Property> innerPath = findPropertyPath(outer.valueClass(), innerName, visited);
-        if (!innerPath.isEmpty()) {
-          return Stream.concat(Stream.of(outer), innerPath.stream()).toList();
-        }
-      }
+    List<String> names =
+        Stream.of(type.getRecordComponents()).map(RecordComponent::getName).toList();
+    return getDescription(type).properties().stream()
+        .anyMatch(
+            property ->
+                property.accessor() == null
+                    || !names.contains(property.accessor().getName())
+                    || hasCustomGetter(property.valueClass()));
+  }
+
+  /** Describes a class that is not a valid bean as a scalar. It has a custom deserializer. */
+  TypeDescription describeType(Type type) {
+    try {
+      return binding.createInspector().describeType(type);
+    } catch (IllegalArgumentException _) {
+      return new TypeDescription.ScalarType(Object.class);
     }
-    return List.of();
+  }
+
+  private ClassLayout createLayout(Class<?> type) {
+    BeanType bean = describeType(type) instanceof BeanType description ? description : null;
+    return new ClassLayout(type, bean, getDescription(type).properties(), binding);
   }
 
   private ClassDescription describeClass(Class<?> rawClass, Type type) {
     try {
-      return isApplicationClass(rawClass)
-          ? binding.describeClass(type, scope)
-          : ClassDescription.EMPTY;
+      return isApplicationClass(rawClass) ? binding.describeClass(type) : ClassDescription.EMPTY;
     } catch (IllegalArgumentException _) {
       // The class is not a valid bean. It has a custom serializer, or encoding reports the error.
       return ClassDescription.EMPTY;

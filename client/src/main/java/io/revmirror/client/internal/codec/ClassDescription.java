@@ -1,5 +1,6 @@
 package io.revmirror.client.internal.codec;
 
+import java.lang.reflect.Member;
 import java.lang.reflect.Type;
 import java.util.List;
 import java.util.function.Function;
@@ -27,7 +28,9 @@ public record ClassDescription(
    * @param toUnwrappedName for {@code @JsonUnwrapped}, maps a stored name to that in {@code
    *     valueClass}, or to null
    * @param isComputed whether it has only a getter: no field, setter or creator parameter
-   * @param accessorName the Java name of the getter or field that the mapper writes it from
+   * @param accessor the getter or field that the mapper writes it from
+   * @param javaName the name that its accessors imply, before any annotation or naming strategy
+   * @param isCollection whether it is declared as a collection or map
    */
   public record Property(
       String name,
@@ -37,7 +40,9 @@ public record ClassDescription(
       List<Class<?>> referencedClasses,
       @Nullable Function<String, @Nullable String> toUnwrappedName,
       boolean isComputed,
-      String accessorName) {
+      @Nullable Member accessor,
+      String javaName,
+      boolean isCollection) {
     @Nullable String findUnwrappedName(String memberName) {
       return toUnwrappedName == null ? null : toUnwrappedName.apply(memberName);
     }

@@ -16,7 +16,6 @@ import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Date;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,15 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Requires that a stored row has each index key that the encoding of its decoded value has. See
- * journal/typed-spellings.md.
+ * journal/typed-encodings.md.
  */
 final class IndexKeyCheck {
-  /** Tells in which members the row may differ from its decoded value. */
-  interface Exemption {
-    /** Returns the encoding without them, or null if no exemption applies at {@code pointer}. */
-    @Nullable JsonTree removeExemptMembers(String pointer) throws IOException;
-  }
-
   /** Bounds the quadratic cost of parsing a decimal. */
   private static final int MAX_NUMBER_LENGTH = 64;
 
@@ -59,12 +52,8 @@ final class IndexKeyCheck {
       byte[] key,
       byte[] storedValue,
       byte[] encodedValue,
-      CatalogSource indexes,
-      Exemption exemption)
+      CatalogSource indexes)
       throws IOException {
-    if (Arrays.equals(storedValue, encodedValue)) {
-      return;
-    }
     JsonTree encodedTree = parseOrAbsent(encodedValue);
     if (containsValues(parseOrAbsent(storedValue), encodedTree)) {
       return;
@@ -72,8 +61,19 @@ final class IndexKeyCheck {
     IndexKeyCheck check = new IndexKeyCheck(queryValues, key, storedValue, encodedTree);
     for (IndexDefinition index : indexes.getCatalog().definitions()) {
       if (index.spec().coversKey(key)) {
-        check.checkIndex(index.spec(), exemption);
+        check.checkIndex(index.spec());
       }
+    }
+  }
+
+  /** Fails if an index reads the JSON of a row whose decoded value the mapper cannot encode. */
+  static void checkUnindexed(byte[] key, CatalogSource indexes, IOException encodingFailure)
+      throws IOException {
+    if (IndexedPaths.isIndexed(indexes.getCatalog(), key, List.of())) {
+      throw new IOException(
+          "the mapper cannot encode the decoded value, so its index keys cannot be verified; correct the failing getter or annotate it with @JsonIgnore: "
+              + encodingFailure.getMessage(),
+          encodingFailure);
     }
   }
 
@@ -105,7 +105,7 @@ final class IndexKeyCheck {
   }
 
   /** Adds one field at a time to the comparison, because fields in one array join by element. */
-  private void checkIndex(IndexSpec spec, Exemption exemption) throws IOException {
+  private void checkIndex(IndexSpec spec) throws IOException {
     List<IndexField> fields = new ArrayList<>();
     JsonTree converted = encodedTree;
     for (IndexField field : spec.fields()) {
@@ -123,27 +123,14 @@ final class IndexKeyCheck {
       Set<ByteBuffer> expectedKeys =
           fields.size() == 1 ? fieldKeys : extractKeys(spec, fields, encodedValue);
       if (lacksKeys(spec, fields, expectedKeys)) {
-        JsonTree required = exemption.removeExemptMembers(json.pointer());
-        if (required != null && hasStoredKeys(spec, json, required)) {
-          fields.removeLast();
-          continue;
-        }
         throw new IOException(
-            ("member %s is absent, null or spelled differently, so a query of index %s for its"
+            ("member %s is absent, null or encoded differently, so a query of index %s for its"
                     + " decoded value misses the row; replace the row, correct it through a"
                     + " table of JsonNode, or declare an optional member with a boxed type and"
                     + " without a default value")
                 .formatted(json.pointer(), spec.name()));
       }
     }
-  }
-
-  /** Returns whether the row has each key that {@code tree} has in {@code field} alone. */
-  private boolean hasStoredKeys(IndexSpec spec, IndexField.Json field, JsonTree tree)
-      throws IOException {
-    Set<ByteBuffer> expectedKeys =
-        extractKeys(spec, List.of(field), JsonText.writeTree(convertField(tree, field)));
-    return !lacksKeys(spec, List.of(field), expectedKeys);
   }
 
   private boolean lacksKeys(

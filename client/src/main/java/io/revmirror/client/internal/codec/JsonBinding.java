@@ -2,6 +2,7 @@ package io.revmirror.client.internal.codec;
 
 import io.revmirror.client.internal.codec.decoder.MapperInspector;
 import java.io.IOException;
+import java.lang.reflect.Member;
 import java.lang.reflect.Type;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -16,25 +17,42 @@ public interface JsonBinding<T> {
   /** Decodes exactly one JSON document, ignoring the members that the class does not know. */
   @Nullable T readValue(byte[] json) throws IOException;
 
-  byte[] writeValue(Object value, MemberScope scope) throws IOException;
+  /** Like {@link #readValue(byte[])}, for a part of a value. */
+  @Nullable Object readValue(byte[] json, Class<?> type) throws IOException;
+
+  byte[] writeValue(Object value, Inclusion inclusion) throws IOException;
 
   /**
-   * Like {@link #writeValue(Object, MemberScope)}, and passes {@code sourceListener} the JSON
-   * Pointer of each object and array with the Java value that it represents.
+   * Like {@link #writeValue(Object, Inclusion)}, and passes {@code sourceListener} the JSON Pointer
+   * of each object and array with the Java value that it represents.
    */
   byte[] writeValue(
-      Object value, MemberScope scope, BiConsumer<String, @Nullable Object> sourceListener)
+      Object value, Inclusion inclusion, BiConsumer<String, @Nullable Object> sourceListener)
       throws IOException;
 
   /** Encodes {@code value} with the annotations of property {@code name} of {@code owner}. */
   byte[] writeProperty(Class<?> owner, String name, Object value) throws IOException;
 
   /**
-   * Returns the mapper's view of {@code type} in {@code scope}.
+   * Returns the mapper's view of {@code type}.
    *
    * @throws IllegalArgumentException if {@code type} has conflicting accessors
    */
-  ClassDescription describeClass(Type type, MemberScope scope);
+  ClassDescription describeClass(Type type);
+
+  /** Throws {@code IllegalArgumentException} if {@code type} has conflicting accessors. */
+  MemberAccess describeAccess(Class<?> type);
+
+  /**
+   * Makes {@code member} accessible as the mapper does, so that a module needs to open its package
+   * only to Jackson.
+   *
+   * @throws IllegalArgumentException if the package is not open
+   */
+  void openMember(Member member);
+
+  /** Returns whether {@code value} is a {@code JsonNode}. */
+  boolean isTree(Object value);
 
   MapperInspector createInspector();
 

@@ -1,25 +1,41 @@
 package io.revmirror.client.internal.codec;
 
+import static java.util.Objects.requireNonNull;
+
 import io.revmirror.client.ValueCodec;
+import io.revmirror.client.internal.codec.ValueComparison.Difference;
+import io.revmirror.client.internal.codec.decoder.EncodingVerifier;
+import io.revmirror.client.internal.codec.decoder.MapperInspector;
 import io.revmirror.client.internal.codec.decoder.RecordDecoder;
-import io.revmirror.client.internal.codec.decoder.SpellingVerifier;
+import io.revmirror.engine.model.IndexCatalog;
+import io.revmirror.engine.model.IndexField;
+import io.revmirror.engine.model.IndexSpec;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.function.Predicate;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** JSON values bound to a class. An update stores only what the application changed. */
+/**
+ * JSON values bound to a class. Three checks keep a row and its value in agreement:
+ *
+ * <ul>
+ *   <li>{@link ClassCheck} refuses the classes that cannot be read, written or queried correctly.
+ *   <li>A read refuses a row that the mapper guesses at ({@link EncodingVerifier}), or that a query
+ *       for the decoded value would miss ({@link IndexKeyCheck}).
+ *   <li>A put reads its own row, and {@link ValueComparison} compares the result with the caller's
+ *       object. No other step of a put, including the merge, is trusted to keep the value.
+ * </ul>
+ */
 public final class JsonCodec<T> implements ValueCodec<T> {
-  /** The limit on the JSON that one update decodes to pair array elements. */
-  private static final int MAX_PROBE_BYTES = 16 << 20;
+  private static final List<Inclusion> INCLUSIONS = List.of(Inclusion.values());
+  private static final byte[] NO_KEY = {};
 
   private final JsonBinding<T> binding;
-  private final ValueEncoder encoder;
   private final ClassCatalog catalog;
+  private final ClassCheck classCheck;
   private final QueryValues queryValues;
   private final @Nullable RecordDecoder<T> recordDecoder;
-  private final SpellingVerifier verifier;
-  private final UnwrittenMemberCheck unwrittenMembers;
+  private final EncodingVerifier verifier;
 
   /** A table of {@code JsonNode} reads any row, so that it can correct one. */
   private final boolean isTreeTable;
@@ -30,26 +46,44 @@ public final class JsonCodec<T> implements ValueCodec<T> {
   /**
    * Creates the codec of {@code type}.
    *
-   * @throws IllegalArgumentException if {@code binding} would ignore annotations of {@code type}
+   * @throws IllegalArgumentException if {@code binding} would ignore annotations of {@code type},
+   *     or cannot replace the elements of one of its collections
    */
   public JsonCodec(Class<T> type, JsonBinding<T> binding) {
+    MapperInspector inspector = binding.createInspector();
     this.binding = binding;
-    this.encoder = new ValueEncoder(binding);
     this.isTreeTable = binding.getVersion().containsClass(type);
-    this.catalog = new ClassCatalog(binding, MemberScope.CONFIGURED);
-    this.unwrittenMembers = new UnwrittenMemberCheck(binding, catalog);
-    this.queryValues = new QueryValues(type, binding, catalog);
+    this.catalog = new ClassCatalog(binding);
     new AnnotationCheck(binding.getVersion(), catalog).checkClass(type);
-    this.recordDecoder = RecordDecoder.tryCreate(type, binding.createInspector());
-    this.hasCustomGetter = recordDecoder != null && ComputedMembers.hasCustomGetter(catalog, type);
-    this.verifier = new SpellingVerifier(type, binding.createInspector(), binding::writeProperty);
+    this.classCheck = new ClassCheck(type, catalog);
+    this.queryValues = new QueryValues(type, binding, catalog);
+    this.recordDecoder = RecordDecoder.tryCreate(type, inspector);
+    this.hasCustomGetter = recordDecoder != null && catalog.hasCustomGetter(type);
+    this.verifier = new EncodingVerifier(type, inspector, binding::writeProperty);
   }
 
   public QueryValues getQueryValues() {
     return queryValues;
   }
 
-  /** Decodes {@code bytes} without verifying their spellings. */
+  /**
+   * Throws {@code IllegalArgumentException} if {@code index} reads a member that the class computes
+   * or does not write. Its stored value can differ from that of the decoded object.
+   */
+  public void checkIndex(IndexSpec index) {
+    if (!classCheck.hasUnstoredMember()) {
+      return;
+    }
+    for (IndexField field : index.fields()) {
+      if (field instanceof IndexField.Json json && classCheck.isUnstored(json.pointer())) {
+        throw new IllegalArgumentException(
+            "index %s reads member %s, which the table's class does not both write and read, so a query could miss rows; give the member a getter and a setter or creator parameter, or query through a table of JsonNode"
+                .formatted(index.name(), json.pointer()));
+      }
+    }
+  }
+
+  /** Decodes {@code bytes} without the checks of {@link #decodeRow}. */
   @Override
   public T decode(byte[] bytes) throws IOException {
     T decoded = recordDecoder == null ? null : recordDecoder.tryDecode(bytes);
@@ -59,76 +93,31 @@ public final class JsonCodec<T> implements ValueCodec<T> {
   /** Decodes the row at {@code key}, and fails if the mapper guesses or a query would miss it. */
   public T decodeRow(byte[] key, byte[] bytes, CatalogSource indexes) throws IOException {
     T decoded = recordDecoder == null ? null : recordDecoder.tryDecode(bytes);
-    if (decoded == null) {
-      decoded = readValue(bytes);
-      verifyRow(key, bytes, decoded, indexes);
-    } else if (hasCustomGetter) {
-      checkIndexKeys(key, bytes, decoded, indexes);
+    if (decoded != null && !hasCustomGetter) {
+      return decoded;
     }
-    return decoded;
+    return verifyRow(key, bytes, decoded != null ? decoded : readValue(bytes), indexes);
   }
 
-  /**
-   * Encodes the row at {@code key} with each member that an index needs, and fails if a read would
-   * refuse it.
-   *
-   * @param previousBytes the row to merge into, or null to replace it
-   */
-  public byte[] encodeRow(
-      byte[] key, byte @Nullable [] previousBytes, T value, CatalogSource source)
-      throws IOException {
-    WriteIndexes indexes = new WriteIndexes(key, source);
-    byte[] bytes =
-        previousBytes == null
-            ? encoder.encodeValue(value, indexes::mayBeIndexed)
-            : encodeUpdate(previousBytes, value, indexes::mayBeIndexed);
-    checkEncodedRow(key, bytes, indexes);
-    return bytes;
-  }
-
-  /** Fails if {@link #decodeRow} would refuse {@code bytes} although the mapper reads them. */
-  private void checkEncodedRow(byte[] key, byte[] bytes, CatalogSource indexes) throws IOException {
-    if (isTreeTable
-        || (recordDecoder != null && !hasCustomGetter && recordDecoder.tryDecode(bytes) != null)) {
-      return;
+  private T verifyRow(byte[] key, byte[] bytes, T value, CatalogSource indexes) throws IOException {
+    if (isTreeTable) {
+      return value;
     }
-    T value;
+    byte[] encoded;
     try {
-      value = readValue(bytes);
-    } catch (IOException _) {
-      return; // An application may use a class only for writing.
+      encoded = binding.writeValue(value, Inclusion.ALWAYS);
+    } catch (IOException e) {
+      IndexKeyCheck.checkUnindexed(key, indexes, e);
+      encoded = null;
     }
-    verifyRow(key, bytes, value, indexes);
-  }
-
-  private void verifyRow(byte[] key, byte[] bytes, T value, CatalogSource indexes)
-      throws IOException {
-    verifier.verifyDocument(bytes, path -> IndexedPaths.isIndexed(indexes.getCatalog(), key, path));
-    checkIndexKeys(key, bytes, value, indexes);
-  }
-
-  private void checkIndexKeys(byte[] key, byte[] bytes, T value, CatalogSource indexes)
-      throws IOException {
-    byte[] encoded = isTreeTable ? null : encoder.encodeCompletely(value);
-    if (encoded != null) {
-      IndexKeyCheck.checkRow(
-          queryValues,
-          key,
-          bytes,
-          encoded,
-          indexes,
-          pointer -> {
-            JsonTree known = encoder.describeValue(value);
-            return ComputedMembers.hasStoredResult(
-                    catalog,
-                    JsonText.parseTree(bytes),
-                    known,
-                    pointer,
-                    tree -> encoder.describeValue(decode(JsonText.writeTree(tree))))
-                ? ComputedMembers.removeResults(catalog, known)
-                : null;
-          });
+    if (!Arrays.equals(encoded, bytes)) {
+      verifier.verifyDocument(
+          bytes, path -> IndexedPaths.isIndexed(indexes.getCatalog(), key, path));
+      if (encoded != null) {
+        IndexKeyCheck.checkRow(queryValues, key, bytes, encoded, indexes);
+      }
     }
+    return value;
   }
 
   private T readValue(byte[] bytes) throws IOException {
@@ -141,67 +130,63 @@ public final class JsonCodec<T> implements ValueCodec<T> {
 
   @Override
   public byte[] encode(T value) throws IOException {
-    return encoder.encodeValue(value, _ -> false);
+    return encodeRow(NO_KEY, null, value, () -> IndexCatalog.EMPTY);
   }
 
   @Override
   public byte[] encodeUpdate(byte[] previousBytes, T value) throws IOException {
-    return encodeUpdate(previousBytes, value, _ -> false);
+    return encodeRow(NO_KEY, previousBytes, value, () -> IndexCatalog.EMPTY);
   }
 
-  private byte[] encodeUpdate(byte[] previousBytes, T value, Predicate<String> isIndexed)
+  /**
+   * Returns a row for {@code key} that a read accepts and decodes to {@code value}. If the mapper
+   * omits a member that the row needs for that, the row has the members of a wider {@link
+   * Inclusion}.
+   *
+   * @param previousBytes the row to merge into, or null to replace it
+   */
+  public byte[] encodeRow(
+      byte[] key, byte @Nullable [] previousBytes, T value, CatalogSource source)
       throws IOException {
-    byte[] updatedBytes = encoder.encodeValue(value, isIndexed);
-    try {
-      T previous = decode(previousBytes);
-      byte[] mergedBytes =
-          Arrays.equals(encoder.encodeValue(previous, isIndexed), previousBytes)
-              ? updatedBytes
-              : mergeUpdate(previousBytes, previous, value, isIndexed);
-      unwrittenMembers.checkMerge(value, updatedBytes, decode(mergedBytes), mergedBytes);
-      return mergedBytes;
-    } catch (IOException e) {
-      throw new IOException(
-          e.getMessage() + "; to overwrite the whole row, use Transaction.replace", e);
+    if (isTreeTable && previousBytes == null) {
+      return binding.writeValue(value, Inclusion.CONFIGURED);
     }
-  }
-
-  private byte[] mergeUpdate(byte[] storedBytes, T previous, T value, Predicate<String> isIndexed)
-      throws IOException {
-    JsonTree known = encoder.encodeTree(previous, isIndexed);
-    JsonTree updated = encoder.encodeTree(value, isIndexed);
-    if (known.equals(updated)) {
-      return storedBytes.clone();
-    }
-    StoredPart root =
-        StoredPart.ofRoot(
-            JsonText.parseTree(storedBytes), known, catalog, new LimitedRoundTrip(isIndexed));
-    JsonTree merged = JsonMerge.mergeUpdate(root, updated);
-    return JsonText.writeTree(
-        MergeVerifier.verifyMerge(
-            merged,
-            updated,
-            tree -> encoder.encodeTree(decode(JsonText.writeTree(tree)), isIndexed)));
-  }
-
-  private final class LimitedRoundTrip implements RoundTrip {
-    private final Predicate<String> isIndexed;
-    private long byteCount;
-
-    LimitedRoundTrip(Predicate<String> isIndexed) {
-      this.isIndexed = isIndexed;
-    }
-
-    @Override
-    public JsonTree reencodeTree(JsonTree stored) throws IOException {
-      byte[] json = JsonText.writeTree(stored);
-      byteCount += json.length;
-      if (byteCount > MAX_PROBE_BYTES) {
-        throw new ProbeLimitException(
-            "pairing array elements that have no unique member exceeds the limit of %d decoded bytes"
-                .formatted(MAX_PROBE_BYTES));
+    classCheck.checkWritable();
+    WriteIndexes indexes = new WriteIndexes(source);
+    RowMerger merger =
+        previousBytes == null ? null : new RowMerger(this, binding, catalog, previousBytes);
+    IOException failure = null;
+    for (Inclusion inclusion : INCLUSIONS) {
+      try {
+        byte[] bytes =
+            merger != null
+                ? merger.mergeValue(value, inclusion)
+                : binding.writeValue(value, inclusion);
+        Difference difference = compareRow(key, bytes, value, indexes);
+        if (difference != null && merger != null) {
+          bytes = merger.addAlteredDefaults(bytes, value, inclusion);
+          difference = compareRow(key, bytes, value, indexes);
+        }
+        if (difference != null) {
+          failure = difference.toException();
+        } else if (inclusion != Inclusion.CONFIGURED || !indexes.isUnavailable()) {
+          return bytes; // While the indexes are unknown, any omitted member may be indexed.
+        }
+      } catch (IOException e) {
+        failure = failure != null ? failure : e;
       }
-      return encoder.encodeTree(decode(json), isIndexed);
     }
+    throw requireNonNull(failure);
+  }
+
+  private @Nullable Difference compareRow(byte[] key, byte[] bytes, T value, CatalogSource indexes)
+      throws IOException {
+    T decoded;
+    try {
+      decoded = decodeRow(key, bytes, indexes);
+    } catch (IOException e) {
+      throw new IOException("a read of this table would refuse the row: " + e.getMessage(), e);
+    }
+    return ValueComparison.findDifference(value, decoded, binding, catalog);
   }
 }

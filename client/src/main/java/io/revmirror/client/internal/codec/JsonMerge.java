@@ -87,7 +87,7 @@ final class JsonMerge {
       if (isRestricted && !member.hasUnknownData()) {
         throw createRefusal(part);
       }
-      // The unknown key could be another spelling of this one, such as "01" for 1.
+      // The unknown key could be another encoding of this one, such as "01" for 1.
       if (hasUnknownKey && member.storedForm.isEmpty() && !member.known.equals(Scalar.ABSENT)) {
         throw createRefusal(part);
       }

@@ -80,12 +80,13 @@ public final class QueryValues {
     Member member = membersByPointer.computeIfAbsent(pointer, this::resolvePointer).orElse(null);
     return member != null && member.property().valueClass().isInstance(value)
         ? binding.writeProperty(member.owner(), member.property().name(), value)
-        : binding.writeValue(value, MemberScope.CONFIGURED);
+        : binding.writeValue(value, Inclusion.CONFIGURED);
   }
 
   /** Returns the last property on the path. Other segments are map keys and array indexes. */
   private Optional<Member> resolvePointer(String pointer) {
-    Property root = new Property("", List.of(), rootClass, rootClass, List.of(), null, false, "");
+    Property root =
+        new Property("", List.of(), rootClass, rootClass, List.of(), null, false, null, "", false);
     Member member = null;
     for (String segment : IndexedPaths.splitPointer(pointer)) {
       Property parent = member == null ? root : member.property();

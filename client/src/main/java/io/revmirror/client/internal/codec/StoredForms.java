@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How the array elements that a put edits or removes were stored. They have no unknown data, but
- * may lack members or spell them differently from the class.
+ * may lack members or encode them differently from the class.
  *
  * <p>Without an id, an edited element may come from any of them. A member therefore gets the stored
  * form that all elements with the same known value share, and is refused if they differ.

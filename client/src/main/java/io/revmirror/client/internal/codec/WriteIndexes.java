@@ -9,13 +9,11 @@ import org.jspecify.annotations.Nullable;
  * the client has none, as on a mirror that is still loading.
  */
 final class WriteIndexes implements CatalogSource {
-  private final byte[] key;
   private final CatalogSource source;
   private @Nullable IndexCatalog catalog;
   private boolean isUnavailable;
 
-  WriteIndexes(byte[] key, CatalogSource source) {
-    this.key = key;
+  WriteIndexes(CatalogSource source) {
     this.source = source;
   }
 
@@ -33,9 +31,8 @@ final class WriteIndexes implements CatalogSource {
     return catalog;
   }
 
-  /** Returns whether an index reads the member at {@code pointer}, or the indexes are unknown. */
-  boolean mayBeIndexed(String pointer) {
-    return IndexedPaths.isIndexed(getCatalog(), key, IndexedPaths.splitPointer(pointer))
-        || isUnavailable;
+  /** Returns whether {@link #getCatalog} was called, and its source was unavailable. */
+  boolean isUnavailable() {
+    return isUnavailable;
   }
 }

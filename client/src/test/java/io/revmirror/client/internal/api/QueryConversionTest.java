@@ -48,7 +48,10 @@ class QueryConversionTest {
       @JsonFormat(pattern = "uuuu-MM-dd'T'HH:mm:ss.SSSX", timezone = "UTC") Instant text,
       @JsonFormat(
               shape = JsonFormat.Shape.NUMBER,
-              without = JsonFormat.Feature.WRITE_DATE_TIMESTAMPS_AS_NANOSECONDS)
+              without = {
+                JsonFormat.Feature.WRITE_DATE_TIMESTAMPS_AS_NANOSECONDS,
+                JsonFormat.Feature.READ_DATE_TIMESTAMPS_AS_NANOSECONDS
+              })
           Instant millis) {}
 
   private static final byte[] KEY = {1};

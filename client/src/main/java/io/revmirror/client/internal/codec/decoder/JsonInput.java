@@ -175,7 +175,7 @@ final class JsonInput {
    */
   boolean resemblesName(int start, byte[][] names) {
     for (byte[] name : names) {
-      if (Spellings.resemblesAscii(json, start, position, name)) {
+      if (SimilarNames.resemblesAscii(json, start, position, name)) {
         return true;
       }
     }

@@ -7,11 +7,11 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the member names of a bean, and passes each known member to its own check. */
-final class ObjectCheck implements SpellingCheck {
+final class ObjectCheck implements EncodingCheck {
   /** A property. {@code prefix} is its quoted name with the colon. */
   record MemberCheck(
-      String name, List<String> aliases, SpellingCheck check, JsonInput.Literal prefix) {
-    MemberCheck(String name, List<String> aliases, SpellingCheck check) {
+      String name, List<String> aliases, EncodingCheck check, JsonInput.Literal prefix) {
+    MemberCheck(String name, List<String> aliases, EncodingCheck check) {
       this(name, aliases, check, JsonInput.Literal.of('"' + name + "\":"));
     }
   }
@@ -34,7 +34,7 @@ final class ObjectCheck implements SpellingCheck {
   }
 
   @Override
-  public void checkValue(SpellingScan scan) throws IOException {
+  public void checkValue(EncodingScan scan) throws IOException {
     JsonInput input = scan.input;
     if (input.peekByte() != '{') {
       scan.skipValue();
@@ -61,18 +61,18 @@ final class ObjectCheck implements SpellingCheck {
     }
   }
 
-  private static void checkMember(SpellingScan scan, MemberCheck member) throws IOException {
+  private static void checkMember(EncodingScan scan, MemberCheck member) throws IOException {
     scan.enterMember(member.name);
     scan.checkValue(member.check);
     scan.exitMember();
   }
 
-  private void checkOtherName(SpellingScan scan, String storedName, int objectStart)
+  private void checkOtherName(EncodingScan scan, String storedName, int objectStart)
       throws IOException {
     String knownName =
         indexesByNameOrAlias.containsKey(storedName)
             ? storedName
-            : Spellings.findResembling(storedName, namesAndAliases);
+            : SimilarNames.findResembling(storedName, namesAndAliases);
     Integer index = indexesByNameOrAlias.get(knownName);
     if (index == null) {
       scan.skipValue();
@@ -97,7 +97,7 @@ final class ObjectCheck implements SpellingCheck {
     scan.exitMember();
   }
 
-  private static @Nullable String findMemberText(SpellingScan scan, int objectStart, String name) {
+  private static @Nullable String findMemberText(EncodingScan scan, int objectStart, String name) {
     JsonInput input = scan.input;
     input.setPosition(objectStart);
     for (boolean hasMember = input.seekFirstItem('{', '}');

@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
  * <p>Safety: it never rejects a value. It returns what the mapper would return, or declines, and
  * the caller then asks the mapper. It exists only if {@link StandardBindings} knows every class,
  * feature and annotation that the mapper would use. Member names, enum names and collection classes
- * are taken from the mapper. It declines every row that {@link SpellingVerifier} could fail, and
+ * are taken from the mapper. It declines every row that {@link EncodingVerifier} could fail, and
  * every row in which an absent member or a constructor gives another value than the stored one.
  */
 public final class RecordDecoder<T> {

@@ -11,7 +11,7 @@ import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** The checks of the scalars for which Jackson reads more than one spelling. */
+/** The checks of the scalars for which Jackson reads more than one encoding. */
 final class ScalarChecks {
   /** Returns the text, without quotes, that the mapper writes for a value of one member. */
   @FunctionalInterface
@@ -31,7 +31,7 @@ final class ScalarChecks {
   private ScalarChecks() {}
 
   /** Returns the check of a scalar other than a UUID or an enum. */
-  static SpellingCheck createCoercionCheck(Class<?> boxedClass) {
+  static EncodingCheck createCoercionCheck(Class<?> boxedClass) {
     if (boxedClass == Boolean.class) {
       return ScalarChecks::checkBoolean;
     }
@@ -43,11 +43,11 @@ final class ScalarChecks {
     }
     return Number.class.isAssignableFrom(boxedClass)
         ? ScalarChecks::checkDecimal
-        : SpellingCheck.NONE;
+        : EncodingCheck.NONE;
   }
 
-  /** A UUID also appears in keys, so another spelling fails even without an index. */
-  static SpellingCheck createUuidCheck(TextWriter writer) throws IOException {
+  /** A UUID also appears in keys, so another encoding fails even without an index. */
+  static EncodingCheck createUuidCheck(TextWriter writer) throws IOException {
     boolean isStandard =
         writer.writeText(ValueReaders.SAMPLE_UUID).equals(ValueReaders.SAMPLE_UUID.toString());
     return scan -> {
@@ -61,7 +61,7 @@ final class ScalarChecks {
     };
   }
 
-  static SpellingCheck createEnumCheck(Class<?> type, TextWriter writer, MapperInspector mapper)
+  static EncodingCheck createEnumCheck(Class<?> type, TextWriter writer, MapperInspector mapper)
       throws IOException {
     Map<String, Object> written = new HashMap<>();
     Map<String, Object> constants = new HashMap<>();
@@ -89,7 +89,7 @@ final class ScalarChecks {
         return;
       }
       Object decoded = tryRead(mapper, type, scan.input.copyText(start));
-      String similar = Spellings.findResembling(text, constants.keySet());
+      String similar = SimilarNames.findResembling(text, constants.keySet());
       if (similar != null
           ? !Objects.equals(constants.get(similar), decoded)
           : text.isBlank() || ORDINAL.matcher(text).matches()) {
@@ -100,18 +100,18 @@ final class ScalarChecks {
     };
   }
 
-  /** An unknown type id may select the default subtype, but a misspelled one must not. */
-  static SpellingCheck createTypeIdCheck(Set<String> typeIds) {
+  /** An unknown type id may select the default subtype, but a similar one must not. */
+  static EncodingCheck createTypeIdCheck(Set<String> typeIds) {
     return scan -> {
       String text = scan.readText();
-      String similar = typeIds.contains(text) ? null : Spellings.findResembling(text, typeIds);
+      String similar = typeIds.contains(text) ? null : SimilarNames.findResembling(text, typeIds);
       if (similar != null) {
         scan.reject("is '%s', expected type id '%s'".formatted(text, similar));
       }
     };
   }
 
-  private static void checkBoolean(SpellingScan scan) throws IOException {
+  private static void checkBoolean(EncodingScan scan) throws IOException {
     int firstByte = scan.input.peekByte();
     if (firstByte == 't' || firstByte == 'f') {
       scan.skipValue();
@@ -125,7 +125,7 @@ final class ScalarChecks {
     }
   }
 
-  private static void checkInteger(SpellingScan scan) throws IOException {
+  private static void checkInteger(EncodingScan scan) throws IOException {
     if (scan.input.trySkipInteger()) {
       return;
     }
@@ -139,7 +139,7 @@ final class ScalarChecks {
   }
 
   /** Jackson reads 128 to 255 as negative bytes. */
-  private static void checkByte(SpellingScan scan) throws IOException {
+  private static void checkByte(EncodingScan scan) throws IOException {
     int start = scan.input.getPosition();
     checkInteger(scan);
     scan.input.setPosition(start);
@@ -149,7 +149,7 @@ final class ScalarChecks {
     }
   }
 
-  private static void checkDecimal(SpellingScan scan) throws IOException {
+  private static void checkDecimal(EncodingScan scan) throws IOException {
     if (scan.input.peekByte() != '"') {
       scan.skipValue();
     } else if (isNullText(scan.readText())) {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.AnnotationIntrospector;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -19,15 +20,18 @@ import com.fasterxml.jackson.databind.ser.BeanPropertyWriter;
 import com.fasterxml.jackson.databind.ser.ContainerSerializer;
 import com.fasterxml.jackson.databind.ser.impl.UnknownSerializer;
 import com.fasterxml.jackson.databind.type.ResolvedRecursiveType;
+import com.fasterxml.jackson.databind.util.ClassUtil;
 import com.fasterxml.jackson.databind.util.NameTransformer;
 import io.revmirror.client.internal.codec.ClassDescription;
 import io.revmirror.client.internal.codec.ClassDescription.Property;
+import io.revmirror.client.internal.codec.Inclusion;
 import io.revmirror.client.internal.codec.JacksonVersion;
 import io.revmirror.client.internal.codec.JsonBinding;
-import io.revmirror.client.internal.codec.MemberScope;
+import io.revmirror.client.internal.codec.MemberAccess;
 import io.revmirror.client.internal.codec.decoder.MapperInspector;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.reflect.Member;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,7 +47,7 @@ public final class Jackson2Binding<T> implements JsonBinding<T> {
   private final ObjectMapper mapper;
   private final ObjectReader reader;
   private final ObjectWriter writer;
-  private final Map<MemberScope, ObjectWriter> widerWriters = new ConcurrentHashMap<>();
+  private final Map<Inclusion, ObjectWriter> widerWriters = new ConcurrentHashMap<>();
 
   /** Binds {@code type} with the default mapper. */
   public Jackson2Binding(Class<T> type) {
@@ -54,18 +58,31 @@ public final class Jackson2Binding<T> implements JsonBinding<T> {
   public Jackson2Binding(Class<T> type, Object objectMapper) {
     mapper = (ObjectMapper) objectMapper;
     reader =
-        Jackson2SetterlessModifier.createReader(
-            mapper,
-            mapper
-                .readerFor(type)
-                .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-                .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS));
+        mapper
+            .readerFor(type)
+            .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
     writer = mapper.writer();
   }
 
   @Override
   public MapperInspector createInspector() {
     return new Jackson2Inspector(mapper, reader.getConfig());
+  }
+
+  @Override
+  public MemberAccess describeAccess(Class<?> type) {
+    return new Jackson2Access(mapper, reader.getConfig()).describeAccess(type);
+  }
+
+  @Override
+  public void openMember(Member member) {
+    ClassUtil.checkAndFixAccess(member, true);
+  }
+
+  @Override
+  public boolean isTree(Object value) {
+    return value instanceof JsonNode;
   }
 
   @Override
@@ -79,18 +96,23 @@ public final class Jackson2Binding<T> implements JsonBinding<T> {
   }
 
   @Override
-  public byte[] writeValue(Object value, MemberScope scope) throws IOException {
-    return getWriter(scope).writeValueAsBytes(value);
+  public @Nullable Object readValue(byte[] json, Class<?> type) throws IOException {
+    return reader.forType(type).readValue(json);
+  }
+
+  @Override
+  public byte[] writeValue(Object value, Inclusion inclusion) throws IOException {
+    return getWriter(inclusion).writeValueAsBytes(value);
   }
 
   @Override
   public byte[] writeValue(
-      Object value, MemberScope scope, BiConsumer<String, @Nullable Object> sourceListener)
+      Object value, Inclusion inclusion, BiConsumer<String, @Nullable Object> sourceListener)
       throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try (JsonGenerator generator =
         new SourceReporter(writer.createGenerator(output), sourceListener)) {
-      getWriter(scope).writeValue(generator, value);
+      getWriter(inclusion).writeValue(generator, value);
     }
     return output.toByteArray();
   }
@@ -105,11 +127,11 @@ public final class Jackson2Binding<T> implements JsonBinding<T> {
     return output.toByteArray();
   }
 
-  private ObjectWriter getWriter(MemberScope scope) {
-    return scope == MemberScope.CONFIGURED
+  private ObjectWriter getWriter(Inclusion inclusion) {
+    return inclusion == Inclusion.CONFIGURED
         ? writer
         : widerWriters.computeIfAbsent(
-            scope, _ -> Jackson2ScopeIntrospector.createWriter(mapper, scope));
+            inclusion, _ -> Jackson2InclusionIntrospector.createWriter(mapper, inclusion));
   }
 
   @SuppressWarnings("unchecked") // The innermost serializer of the property accepts argument.
@@ -154,8 +176,8 @@ public final class Jackson2Binding<T> implements JsonBinding<T> {
   }
 
   @Override
-  public ClassDescription describeClass(Type type, MemberScope scope) {
-    SerializationConfig config = getWriter(scope).getConfig();
+  public ClassDescription describeClass(Type type) {
+    SerializationConfig config = writer.getConfig();
     BeanDescription bean = config.introspect(mapper.constructType(type));
     List<Class<?>> relatedClasses = new ArrayList<>();
     config
@@ -195,7 +217,10 @@ public final class Jackson2Binding<T> implements JsonBinding<T> {
         classes,
         unwrapper == null ? null : unwrapper::reverse,
         !property.hasField() && !property.hasSetter() && !property.hasConstructorParameter(),
-        property.getAccessor().getName());
+        property.getAccessor().getMember(),
+        property.getInternalName(),
+        property.getAccessor().getType().isCollectionLikeType()
+            || property.getAccessor().getType().isMapLikeType());
   }
 
   /** Adds the classes in {@code type} to {@code classes}, and returns its innermost value type. */

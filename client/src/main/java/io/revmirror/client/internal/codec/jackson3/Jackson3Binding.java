@@ -2,12 +2,14 @@ package io.revmirror.client.internal.codec.jackson3;
 
 import io.revmirror.client.internal.codec.ClassDescription;
 import io.revmirror.client.internal.codec.ClassDescription.Property;
+import io.revmirror.client.internal.codec.Inclusion;
 import io.revmirror.client.internal.codec.JacksonVersion;
 import io.revmirror.client.internal.codec.JsonBinding;
-import io.revmirror.client.internal.codec.MemberScope;
+import io.revmirror.client.internal.codec.MemberAccess;
 import io.revmirror.client.internal.codec.decoder.MapperInspector;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.reflect.Member;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +29,7 @@ import tools.jackson.databind.DatabindException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JacksonSerializable;
 import tools.jackson.databind.JavaType;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.ObjectMapper;
 import tools.jackson.databind.ObjectReader;
@@ -43,6 +46,7 @@ import tools.jackson.databind.ser.BeanPropertyWriter;
 import tools.jackson.databind.ser.impl.UnknownSerializer;
 import tools.jackson.databind.ser.std.StdContainerSerializer;
 import tools.jackson.databind.type.ResolvedRecursiveType;
+import tools.jackson.databind.util.ClassUtil;
 import tools.jackson.databind.util.NameTransformer;
 
 /** The adapter for a Jackson 3 mapper. */
@@ -50,7 +54,7 @@ public final class Jackson3Binding<T> implements JsonBinding<T> {
   private final ObjectMapper mapper;
   private final ObjectReader reader;
   private final ObjectWriter writer;
-  private final Map<MemberScope, ObjectWriter> widerWriters = new ConcurrentHashMap<>();
+  private final Map<Inclusion, ObjectWriter> widerWriters = new ConcurrentHashMap<>();
 
   /** Takes {@code objectMapper} as an {@code Object}, so that callers link without Jackson 3. */
   public Jackson3Binding(Class<T> type, Object objectMapper) {
@@ -69,6 +73,21 @@ public final class Jackson3Binding<T> implements JsonBinding<T> {
   }
 
   @Override
+  public MemberAccess describeAccess(Class<?> type) {
+    return new Jackson3Access(mapper, reader.getConfig()).describeAccess(type);
+  }
+
+  @Override
+  public void openMember(Member member) {
+    ClassUtil.checkAndFixAccess(member, true);
+  }
+
+  @Override
+  public boolean isTree(Object value) {
+    return value instanceof JsonNode;
+  }
+
+  @Override
   public JacksonVersion getVersion() {
     return JacksonVersion.JACKSON_3;
   }
@@ -79,18 +98,23 @@ public final class Jackson3Binding<T> implements JsonBinding<T> {
   }
 
   @Override
-  public byte[] writeValue(Object value, MemberScope scope) throws IOException {
-    return callMapper(() -> getWriter(scope).writeValueAsBytes(value));
+  public @Nullable Object readValue(byte[] json, Class<?> type) throws IOException {
+    return callMapper(() -> reader.forType(type).<Object>readValue(json));
+  }
+
+  @Override
+  public byte[] writeValue(Object value, Inclusion inclusion) throws IOException {
+    return callMapper(() -> getWriter(inclusion).writeValueAsBytes(value));
   }
 
   @Override
   public byte[] writeValue(
-      Object value, MemberScope scope, BiConsumer<String, @Nullable Object> sourceListener)
+      Object value, Inclusion inclusion, BiConsumer<String, @Nullable Object> sourceListener)
       throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try (JsonGenerator generator =
         new SourceReporter(writer.createGenerator(output), sourceListener)) {
-      getWriter(scope).writeValue(generator, value);
+      getWriter(inclusion).writeValue(generator, value);
     } catch (JacksonException e) {
       throw new IOException(e.getMessage(), e);
     }
@@ -114,11 +138,11 @@ public final class Jackson3Binding<T> implements JsonBinding<T> {
     }
   }
 
-  private ObjectWriter getWriter(MemberScope scope) {
-    return scope == MemberScope.CONFIGURED
+  private ObjectWriter getWriter(Inclusion inclusion) {
+    return inclusion == Inclusion.CONFIGURED
         ? writer
         : widerWriters.computeIfAbsent(
-            scope, _ -> Jackson3ScopeIntrospector.createWriter(mapper, scope));
+            inclusion, _ -> Jackson3InclusionIntrospector.createWriter(mapper, inclusion));
   }
 
   @SuppressWarnings("unchecked") // The innermost serializer of the property accepts argument.
@@ -161,8 +185,8 @@ public final class Jackson3Binding<T> implements JsonBinding<T> {
   }
 
   @Override
-  public ClassDescription describeClass(Type type, MemberScope scope) {
-    SerializationConfig config = getWriter(scope).getConfig();
+  public ClassDescription describeClass(Type type) {
+    SerializationConfig config = writer.getConfig();
     ClassIntrospector introspector = config.classIntrospectorInstance();
     JavaType javaType = mapper.constructType(type);
     BeanDescription bean =
@@ -208,7 +232,10 @@ public final class Jackson3Binding<T> implements JsonBinding<T> {
         classes,
         unwrapper == null ? null : unwrapper::reverse,
         !property.hasField() && !property.hasSetter() && !property.hasConstructorParameter(),
-        property.getAccessor().getName());
+        property.getAccessor().getMember(),
+        property.getInternalName(),
+        property.getAccessor().getType().isCollectionLikeType()
+            || property.getAccessor().getType().isMapLikeType());
   }
 
   /** Adds the classes in {@code type} to {@code classes}, and returns its innermost value type. */

@@ -180,7 +180,7 @@ final class RecordDecoderPropertyTest {
     }
     try {
       Object expected = binding.readValue(json);
-      new SpellingVerifier(actual.getClass(), binding.createInspector(), binding::writeProperty)
+      new EncodingVerifier(actual.getClass(), binding.createInspector(), binding::writeProperty)
           .verifyDocument(json, _ -> true);
       assertThat(actual).isEqualTo(expected).hasToString(expected.toString());
       return true;

@@ -6,8 +6,8 @@ import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
 /** Texts <em>resemble</em> each other if their letters and digits are equal, ignoring case. */
-public final class Spellings {
-  private Spellings() {}
+public final class SimilarNames {
+  private SimilarNames() {}
 
   /** Returns a candidate that resembles {@code text}. Text without a letter or digit has none. */
   public static @Nullable String findResembling(String text, Collection<String> candidates) {

@@ -59,7 +59,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rows that a mapper decodes, but a table must not. */
-class SpellingTest {
+class NonCanonicalRowTest {
   private static final String LOWER = "01234567-89ab-cdef-0123-456789abcdef";
   private static final String UPPER = "01234567-89AB-CDEF-0123-456789ABCDEF";
 
@@ -103,199 +103,11 @@ class SpellingTest {
     public Map<String, Object> extras;
   }
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '`',
-      value = {
-        "{'user':'" + UPPER + "'} | /user",
-        "{'user':'ASNFZ4mrze8BI0VniavN7w=='} | /user",
-        "{'user':''} | /user",
-        "{'role':'super_user'} | /role",
-        "{'role':'SUPER-USER'} | /role",
-        "{'role':'SUPER_USER\\u200b'} | /role",
-        "{'role':1} | /role",
-        "{'role':'1'} | /role",
-        "{'expiresAt':1.5} | /expiresAt",
-        "{'expiresAt':''} | /expiresAt",
-        "{'expiresAt':'null'} | /expiresAt",
-        "{'revoked':''} | /revoked",
-        "{'revoked':2} | /revoked",
-        "{'weight':' '} | /weight",
-        "{'Revoked':true} | /revoked",
-        "{'expires_at':5} | /expiresAt",
-        "{' expiresAt':5} | /expiresAt",
-        "{'\\ufeffrole':'VIEWER'} | /role",
-        "{'note':'\\ud83d\\ude00','EXPIRESAT':5} | /expiresAt"
-      })
-  void nearlyRightMemberFailsWithoutAnIndex(String json, String member) throws IOException {
-    for (JacksonVersion version : JacksonVersion.values()) {
-      assertFails(TestCodecs.createCodec(version, Flat.class), json, null, member);
-      JsonCodec<Bean> codec = TestCodecs.createCodec(version, Bean.class);
-      assertFails(codec, "{'grants':[null,{}," + json + "]}", null, "/grants" + member);
-      assertFails(
-          codec,
-          "{ 'parent' : {'box':{'content':" + json + "}}}",
-          null,
-          "/parent/box/content" + member);
-    }
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '`',
-      value = {
-        "{'creator':'" + UPPER + "'} | /creator",
-        "{'groups':{'a':['" + LOWER + "','" + UPPER + "']}} | /groups/a",
-        "{'labels':{'super_user':'a'}} | /labels",
-        "{'subject':{'type':'Team'}} | /subject/type",
-        "{'subject':{'Type':'team'}} | /subject/type",
-        "{'subject':{'teamId':'" + UPPER + "','type':'team'}} | /subject/teamId",
-        "{'Tenant':'a'} | /owner"
-      })
-  void nearlyRightMemberFailsInEveryKindOfType(String json, String member) throws IOException {
-    for (JacksonVersion version : JacksonVersion.values()) {
-      assertFails(TestCodecs.createCodec(version, Bean.class), json, null, member);
-    }
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '`',
-      value = {
-        "{'tenant':'a'} | /owner | /owner",
-        "{'owner':'b','tenant':'a'} | /owner | /owner",
-        "{'grants':[{'role':'root'}]} | /grants/role | /grants/role",
-        "{'grants':[{'role':'AUDITOR'}]} | /grants/0/role | /grants/role",
-        "{'grants':[{'expiresAt':'05'}]} | /grants/expiresAt | /grants/expiresAt",
-        "{'grants':[{'revoked':'TRUE'}]} | /grants/revoked | /grants/revoked"
-      })
-  void otherSpellingFailsOnlyIfItIsIndexed(String json, String pointer, String member)
-      throws IOException {
-    for (JacksonVersion version : JacksonVersion.values()) {
-      JsonCodec<Bean> codec = TestCodecs.createCodec(version, Bean.class);
-      assertFails(codec, json, pointer, member);
-      assertThat(decodeRow(codec, json, "/grants/user")).isNotNull();
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "{'owner':'a','tenant':'a','Owner':'b','creator':'" + LOWER + "','unknown':{'Owner':1}}",
-        "{'grants':[{'role':'SUPER_USER','expiresAt':'5','revoked':1},{'expiresAt':1e3}]}",
-        "{'labels':{'VIEWER':'a'},'extras':{'Owner':'" + UPPER + "'},'subject':{'type':'robot'}}"
-      })
-  void exactRowDecodesUnderAnyIndex(String json) throws IOException {
-    for (JacksonVersion version : JacksonVersion.values()) {
-      for (String pointer : List.of("/owner", "/grants/role", "/grants/expiresAt")) {
-        assertThat(decodeRow(TestCodecs.createCodec(version, Bean.class), json, pointer))
-            .isNotNull();
-      }
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"", "AQI=", "null", "0123"})
-  void base64IsNotReadAsANumber(String text) throws IOException {
-    @SuppressWarnings("ArrayRecordComponent") // Applications declare such records.
-    record Token(byte[] digest) {}
-    for (JacksonVersion version : JacksonVersion.values()) {
-      JsonCodec<Token> codec = TestCodecs.createCodec(version, Token.class);
-      assertThat(decodeRow(codec, "{'digest':'" + text + "'}", "/digest").digest())
-          .isEqualTo(Base64.getDecoder().decode(text));
-    }
-  }
-
-  @Test
-  void unsignedByteDoesNotDecodeToANegativeValue() throws IOException {
-    record Level(byte level) {}
-    for (JacksonVersion version : JacksonVersion.values()) {
-      JsonCodec<Level> codec = TestCodecs.createCodec(version, Level.class);
-      assertFails(codec, "{'level':128}", null, "/level");
-      assertFails(codec, "{'level':'200'}", null, "/level");
-      assertThat(decodeRow(codec, "{'level':127}", "/level").level()).isEqualTo(Byte.MAX_VALUE);
-    }
-  }
-
-  @Test
-  void caseInsensitiveMapperMatchesOnlyUnindexedMembers() throws IOException {
-    record Grant(String owner, Role role) {}
-    var jackson2 =
-        JsonMapper.builder()
-            .enable(
-                MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS,
-                MapperFeature.ACCEPT_CASE_INSENSITIVE_PROPERTIES);
-    var jackson3 =
-        tools.jackson.databind.json.JsonMapper.builder()
-            .enable(
-                tools.jackson.databind.MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS,
-                tools.jackson.databind.MapperFeature.ACCEPT_CASE_INSENSITIVE_PROPERTIES);
-    String json = "{'Owner':'a','role':'super_user'}";
-    for (JsonBinding<Grant> binding :
-        List.of(
-            new Jackson2Binding<>(Grant.class, jackson2.build()),
-            new Jackson3Binding<>(Grant.class, jackson3.build()))) {
-      JsonCodec<Grant> codec = new JsonCodec<>(Grant.class, binding);
-      assertThat(decodeRow(codec, json, null)).isEqualTo(new Grant("a", Role.SUPER_USER));
-      assertFails(codec, json, "/owner", "/owner");
-      assertFails(codec, json, "/role", "/role");
-    }
-  }
-
-  @Test
-  void uuidMustBeSpelledAsTheMapperWritesIt() throws IOException {
-    var serializer =
-        new JsonSerializer<UUID>() {
-          @Override
-          public void serialize(UUID value, JsonGenerator generator, SerializerProvider provider)
-              throws IOException {
-            generator.writeString(value.toString().toUpperCase(Locale.ROOT));
-          }
-        };
-    var mapper =
-        JsonMapper.builder().addModule(new SimpleModule().addSerializer(UUID.class, serializer));
-    JsonCodec<Flat> codec =
-        new JsonCodec<>(Flat.class, new Jackson2Binding<>(Flat.class, mapper.build()));
-    assertThat(decodeRow(codec, "{'user':'" + UPPER + "'}", "/user").user()).hasToString(LOWER);
-    assertFails(codec, "{'user':'" + LOWER + "'}", null, "/user");
-  }
-
   static final class CentsDeserializer extends JsonDeserializer<Long> {
     @Override
     public Long deserialize(JsonParser parser, DeserializationContext context) throws IOException {
       return parser.getDecimalValue().movePointRight(2).longValueExact();
     }
-  }
-
-  @Test
-  void customDeserializerDecidesWhatItsMemberMeans() throws IOException {
-    record Price(@JsonDeserialize(using = CentsDeserializer.class) long cents) {}
-    assertThat(
-            decodeRow(
-                TestCodecs.createCodec(JacksonVersion.JACKSON_2, Price.class),
-                "{'cents':1.5}",
-                null))
-        .isEqualTo(new Price(150));
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "12:00:00Z",
-        "12:00Z",
-        "12:00:00+0000",
-        "14:00:00.000+02",
-        "09:30-0230",
-        "14:00+02:00"
-      })
-  void defaultMapperReadsOrdinaryIso8601(String time) throws IOException {
-    record Lease(Instant end) {}
-    JsonCodec<Lease> codec = new JsonCodec<>(Lease.class, new Jackson2Binding<>(Lease.class));
-    assertThat(decodeRow(codec, "{'end':'2030-05-06T" + time + "'}", "/end").end())
-        .isEqualTo("2030-05-06T12:00:00Z");
   }
 
   /** The record decoder reads this class. */
@@ -313,94 +125,6 @@ class SpellingTest {
     public Locale locale;
     public URI home;
     public Map<Locale, String> titles;
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '`',
-      value = {
-        "{'level':1,'role':'VIEWER'} | /locked | BOOLEAN",
-        "{'locked':null,'level':1,'role':'VIEWER'} | /locked | BOOLEAN",
-        "{'locked':true,'role':'VIEWER'} | /level | INTEGER",
-        "{'locked':true,'level':null,'role':'VIEWER'} | /level | INTEGER",
-        "{'locked':true,'level':1} | /role | STRING",
-        "{'locked':true,'level':1,'role':null} | /role | STRING"
-      })
-  void defaultOfRecordFailsOnlyIfItIsIndexed(String json, String pointer, FieldType type)
-      throws IOException {
-    assertFailsOnlyIfIndexed(Account.class, json, IndexField.ofJson(pointer, type));
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '`',
-      value = {
-        "{} | /plan | STRING",
-        "{'plan':'a'} | /account/user | STRING",
-        "{'account':{'user':'a'}} | /account/locked | BOOLEAN",
-        "{'members':[{'level':1},{}]} | /members/level | INTEGER",
-        "{'levels':[1,null]} | /levels | INTEGER",
-        "{'locale':'en-us'} | /locale | STRING",
-        "{'locale':'EN'} | /locale | STRING",
-        "{'home':' urn:a'} | /home | STRING",
-        "{'titles':{'EN':'a'}} | /titles/en | STRING"
-      })
-  void valueThatIsNotStoredFailsOnlyIfItIsIndexed(String json, String pointer, FieldType type)
-      throws IOException {
-    assertFailsOnlyIfIndexed(Profile.class, json, IndexField.ofJson(pointer, type));
-  }
-
-  @Test
-  void defaultFailsInEachElementOfACompositeIndex() throws IOException {
-    assertFailsOnlyIfIndexed(
-        Profile.class,
-        "{'members':[{'user':'a','locked':false},{'user':'b'}]}",
-        IndexField.ofJson("/members/user"),
-        IndexField.ofJson("/members/locked", FieldType.BOOLEAN));
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '`',
-      value = {
-        "{'account':{}} | /account/quota | INTEGER",
-        "{'account':null} | /account/locked | BOOLEAN",
-        "{'plan':null} | /plan | STRING",
-        "{'account':{'level':0}} | /account/level | INTEGER",
-        "{'locale':'en'} | /locale | STRING",
-        "{'home':'urn:a'} | /home | STRING",
-        "{'unknown':'a'} | /unknown | STRING"
-      })
-  void nullOrStoredValueDecodesUnderItsIndex(String json, String pointer, FieldType type)
-      throws IOException {
-    for (JacksonVersion version : JacksonVersion.values()) {
-      JsonCodec<Profile> codec = TestCodecs.createCodec(version, Profile.class);
-      assertThat(decodeIndexedRow(codec, json, IndexField.ofJson(pointer, type))).isNotNull();
-    }
-  }
-
-  @Test
-  void checkedMemberDoesNotFailAnotherFieldOfItsIndex() throws IOException {
-    record Lease(Instant end, Locale locale) {}
-    JsonCodec<Lease> codec = new JsonCodec<>(Lease.class, new Jackson2Binding<>(Lease.class));
-    String json = "{'end':'2030-05-06T12:00Z','locale':'en'}";
-    assertThat(
-            decodeIndexedRow(codec, json, IndexField.ofJson("/end"), IndexField.ofJson("/locale"))
-                .locale())
-        .isEqualTo(Locale.ENGLISH);
-  }
-
-  @Test
-  void rowThatTheMapperWroteNeedsNoCatalog() throws IOException {
-    for (JacksonVersion version : JacksonVersion.values()) {
-      JsonCodec<Profile> codec = TestCodecs.createCodec(version, Profile.class);
-      byte[] json = codec.encode(new Profile());
-      assertThat(codec.decodeRow(new byte[] {'k'}, json, () -> fail("read the catalog")).plan)
-          .isEqualTo("free");
-    }
   }
 
   static final class Holder {
@@ -424,22 +148,6 @@ class SpellingTest {
     public Delegation delegation;
   }
 
-  @Test
-  void unwrappedMemberIsCheckedUnderItsStoredName() throws IOException {
-    for (JacksonVersion version : JacksonVersion.values()) {
-      JsonCodec<Permit> codec = TestCodecs.createCodec(version, Permit.class);
-      assertFails(codec, "{'user':'" + UPPER + "'}", null, "/user");
-      assertFails(codec, "{'by_user_1':'" + UPPER + "'}", null, "/by_user_1");
-      assertFails(codec, "{'Level':3}", null, "/level");
-      assertFails(codec, "{'role':'root'}", "/role", "/role");
-      assertThat(decodeRow(codec, "{'by_user_1':'" + LOWER + "','by_rank_1':1}", "/user"))
-          .isNotNull();
-      assertThat(codec.getQueryValues().convertValue("/by_rank_1", Role.SUPER_USER)).isEqualTo(1L);
-    }
-    assertFailsOnlyIfIndexed(
-        Permit.class, "{'role':'VIEWER'}", IndexField.ofJson("/level", FieldType.INTEGER));
-  }
-
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   static final class Sparse {
     public String plan = "free";
@@ -454,72 +162,8 @@ class SpellingTest {
     public Locale locale;
   }
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '`',
-      value = {
-        "{} | /plan | STRING",
-        "{} | /locked | BOOLEAN",
-        "{'locked':null} | /locked | BOOLEAN",
-        "{} | /account/user | STRING",
-        "{'children':[{'locked':true},{}]} | /children/locked | BOOLEAN",
-        "{'named':{'a':{}}} | /named/a/locked | BOOLEAN",
-        "{'locale':'EN'} | /locale | STRING"
-      })
-  void omittedMemberFailsOnlyIfItIsIndexed(String json, String pointer, FieldType type)
-      throws IOException {
-    assertFailsOnlyIfIndexed(Sparse.class, json, IndexField.ofJson(pointer, type));
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '`',
-      value = {
-        "{'locked':false} | /locked | BOOLEAN",
-        "{} | /quota | INTEGER",
-        "{} | /tags | STRING",
-        "{} | /account/quota | INTEGER",
-        "{'children':[{'quota':1},{}]} | /children/quota | INTEGER",
-        "{'locale':'en'} | /locale | STRING"
-      })
-  void omittedMemberDecodesIfItIsStoredOrHasNoIndexKey(String json, String pointer, FieldType type)
-      throws IOException {
-    for (JacksonVersion version : JacksonVersion.values()) {
-      JsonCodec<Sparse> codec = TestCodecs.createCodec(version, Sparse.class);
-      assertThat(decodeIndexedRow(codec, json, IndexField.ofJson(pointer, type))).isNotNull();
-    }
-  }
-
-  static final class Unwritable {
-    long level;
-
-    public void setLevel(long level) {
-      this.level = level;
-    }
-  }
-
-  @Test
-  void defaultFailsInAClassThatTheMapperCannotWrite() throws IOException {
-    record Levels(List<Unwritable> items) {}
-    assertFailsOnlyIfIndexed(
-        Unwritable.class, "{}", IndexField.ofJson("/level", FieldType.INTEGER));
-    assertFailsOnlyIfIndexed(
-        Levels.class, "{'items':[{}]}", IndexField.ofJson("/items/level", FieldType.INTEGER));
-  }
-
   static final class Extensible {
     @JsonAnyGetter @JsonAnySetter public Map<String, UUID> users = new HashMap<>();
-  }
-
-  @Test
-  void memberOfAnAnySetterIsChecked() throws IOException {
-    for (JacksonVersion version : JacksonVersion.values()) {
-      JsonCodec<Extensible> codec = TestCodecs.createCodec(version, Extensible.class);
-      assertFails(codec, "{'owner':'" + UPPER + "'}", "/owner", "/owner");
-      assertThat(decodeRow(codec, "{'owner':'" + LOWER + "'}", "/owner").users).hasSize(1);
-    }
   }
 
   @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type", defaultImpl = Admin.class)
@@ -555,69 +199,6 @@ class SpellingTest {
     public Object wrapped;
   }
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '`',
-      value = {
-        "{'principal':{'type':'owner'}} | /principal/type",
-        "{'principal':{'name':'a'}} | /principal/type",
-        "{'external':{},'kind':'other'} | /kind",
-        "{'wrapped':{'holder':{'user':'" + UPPER + "'}}} | /wrapped/holder/user",
-        "{} | /fixed",
-        "{'fixed':'viewer'} | /fixed",
-        "{'merged':['viewer']} | /merged",
-        "{'pair':['a','" + UPPER + "']} | /pair/1"
-      })
-  void valueThatAnAnnotationChangesFailsOnlyIfItIsIndexed(String json, String pointer)
-      throws IOException {
-    assertFailsOnlyIfIndexed(Unusual.class, json, IndexField.ofJson(pointer));
-    for (JacksonVersion version : JacksonVersion.values()) {
-      JsonCodec<Unusual> codec = TestCodecs.createCodec(version, Unusual.class);
-      byte[] rewritten = codec.encode(codec.decode(TestCodecs.toJson(json)));
-      assertThat(decodeRow(codec, TestCodecs.toSingleQuoted(rewritten), pointer)).isNotNull();
-    }
-  }
-
-  @Test
-  void alternativeTypeIdFailsIfItIsIndexed() throws IOException {
-    for (JacksonVersion version : JacksonVersion.values()) {
-      JsonCodec<Principal> codec = TestCodecs.createCodec(version, Principal.class);
-      String written = TestCodecs.toSingleQuoted(codec.encode(new Admin("a")));
-      String otherId = written.contains("root") ? "admin" : "root";
-      assertThat(decodeRow(codec, written, "/type")).isNotNull();
-      assertFails(codec, "{'type':'" + otherId + "'}", "/type", "/type");
-    }
-  }
-
-  @Test
-  void updateOfAMemberThatIsNeverWrittenIsRefused() throws IOException {
-    record Access(
-        String user, @JsonProperty(access = JsonProperty.Access.WRITE_ONLY) boolean allowed) {}
-    byte[] stored = TestCodecs.toJson("{'user':'a','allowed':true}");
-    for (JacksonVersion version : JacksonVersion.values()) {
-      JsonCodec<Access> codec = TestCodecs.createCodec(version, Access.class);
-      assertThat(codec.encodeUpdate(stored, new Access("b", true)))
-          .isEqualTo(TestCodecs.toJson("{'user':'b','allowed':true}"));
-      assertThatThrownBy(() -> codec.encodeUpdate(stored, new Access("a", false)))
-          .isInstanceOf(IOException.class)
-          .hasMessageContaining("allowed");
-    }
-  }
-
-  @Test
-  void wrappedRootIsChecked() throws IOException {
-    record Id(UUID user) {}
-    var mapper =
-        JsonMapper.builder()
-            .enable(DeserializationFeature.UNWRAP_ROOT_VALUE)
-            .enable(SerializationFeature.WRAP_ROOT_VALUE);
-    JsonCodec<Id> codec =
-        new JsonCodec<>(Id.class, new Jackson2Binding<>(Id.class, mapper.build()));
-    assertFails(codec, "{'Id':{'user':'" + UPPER + "'}}", "/Id/user", "/Id/user");
-    assertThat(decodeRow(codec, "{'Id':{'user':'" + LOWER + "'}}", "/Id/user")).isNotNull();
-  }
-
   interface Party {}
 
   record Person(UUID id, long expiresAt) implements Party {}
@@ -634,24 +215,377 @@ class SpellingTest {
           Party party,
       Map<UUID, String> names) {}
 
+  static final class Fallback {
+    @JsonSetter(nulls = Nulls.SKIP)
+    public Role role = Role.VIEWER;
+
+    public Instant start;
+    public Date end;
+  }
+
+  static final class RankSerializer extends tools.jackson.databind.ValueSerializer<Role> {
+    @Override
+    public void serialize(
+        Role role,
+        tools.jackson.core.JsonGenerator generator,
+        tools.jackson.databind.SerializationContext context) {
+      generator.writeString("rank-" + role);
+    }
+  }
+
+  record Level(byte level) {}
+
+  record Device(boolean active, int level, double weight) {}
+
+  record Login(String name, int level) {
+    Login {
+      name = name.toLowerCase(Locale.ROOT);
+      level = Math.max(level, 1);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+"""
+Bean       | {'creator':'$UPPER'} | /creator
+Bean       | {'groups':{'a':['$LOWER','$UPPER']}} | /groups/a
+Bean       | {'labels':{'super_user':'a'}} | /labels
+Bean       | {'subject':{'type':'Team'}} | /subject/type
+Bean       | {'subject':{'Type':'team'}} | /subject/type
+Bean       | {'subject':{'teamId':'$UPPER','type':'team'}} | /subject/teamId
+Bean       | {'Tenant':'a'} | /owner
+Listed     | {'parties':[{'type':'person','id':'$UPPER'}]} | /parties/id
+Listed     | {'parties':[{'type':'person','expires_at':1}]} | /parties/expiresAt
+Listed     | {'kind':'person','party':{'id':'$UPPER'}} | /party/id
+Listed     | {'names':{'$UPPER':'a'}} | /names
+Level      | {'level':128} | /level
+Level      | {'level':'200'} | /level
+Permit     | {'user':'$UPPER'} | /user
+Permit     | {'by_user_1':'$UPPER'} | /by_user_1
+Permit     | {'Level':3} | /level
+""")
+  void guessedRowFailsWithoutAnIndex(String className, String json, String member)
+      throws Exception {
+    for (JacksonVersion version : JacksonVersion.values()) {
+      assertFails(createCodec(version, className), expandUuids(json), null, member);
+    }
+  }
+
+  /** The failure names {@code member}, or else {@code pointer}. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+"""
+Bean       | {'tenant':'a'} | /owner | STRING | /owner
+Bean       | {'owner':'b','tenant':'a'} | /owner | STRING | /owner
+Bean       | {'grants':[{'role':'root'}]} | /grants/role | STRING | /grants/role
+Bean       | {'grants':[{'role':'AUDITOR'}]} | /grants/0/role | STRING | /grants/role
+Bean       | {'grants':[{'expiresAt':'05'}]} | /grants/expiresAt | STRING | /grants/expiresAt
+Bean       | {'grants':[{'revoked':'TRUE'}]} | /grants/revoked | STRING | /grants/revoked
+Account    | {'level':1,'role':'VIEWER'} | /locked | BOOLEAN |
+Account    | {'locked':null,'level':1,'role':'VIEWER'} | /locked | BOOLEAN |
+Account    | {'locked':true,'role':'VIEWER'} | /level | INTEGER |
+Account    | {'locked':true,'level':null,'role':'VIEWER'} | /level | INTEGER |
+Account    | {'locked':true,'level':1} | /role | STRING |
+Account    | {'locked':true,'level':1,'role':null} | /role | STRING |
+Profile    | {} | /plan | STRING |
+Profile    | {'plan':'a'} | /account/user | STRING |
+Profile    | {'account':{'user':'a'}} | /account/locked | BOOLEAN |
+Profile    | {'members':[{'level':1},{}]} | /members/level | INTEGER |
+Profile    | {'levels':[1,null]} | /levels | INTEGER |
+Profile    | {'locale':'en-us'} | /locale | STRING |
+Profile    | {'locale':'EN'} | /locale | STRING |
+Profile    | {'home':' urn:a'} | /home | STRING |
+Profile    | {'titles':{'EN':'a'}} | /titles/en | STRING |
+Sparse     | {} | /plan | STRING |
+Sparse     | {} | /locked | BOOLEAN |
+Sparse     | {'locked':null} | /locked | BOOLEAN |
+Sparse     | {} | /account/user | STRING |
+Sparse     | {'children':[{'locked':true},{}]} | /children/locked | BOOLEAN |
+Sparse     | {'named':{'a':{}}} | /named/a/locked | BOOLEAN |
+Unusual    | {'principal':{'type':'owner'}} | /principal/type | STRING |
+Unusual    | {'principal':{'name':'a'}} | /principal/type | STRING |
+Unusual    | {'external':{},'kind':'other'} | /kind | STRING |
+Unusual    | {'wrapped':{'holder':{'user':'$UPPER'}}} | /wrapped/holder/user | STRING |
+Unusual    | {} | /fixed | STRING |
+Unusual    | {'fixed':'viewer'} | /fixed | STRING |
+Unusual    | {'merged':['viewer']} | /merged | STRING |
+Unusual    | {'pair':['a','$UPPER']} | /pair/1 | STRING |
+Permit     | {'role':'root'} | /role | STRING |
+Permit     | {'role':'VIEWER'} | /level | INTEGER |
+Extensible | {'owner':'$UPPER'} | /owner | STRING |
+Device     | {} | /active | STRING |
+Device     | {} | /level | STRING |
+Device     | {} | /weight | INTEGER |
+Login      | {'name':'Ann','level':1} | /name | STRING |
+Login      | {'name':'ann','level':0} | /level | INTEGER |
+""")
+  void nonCanonicalRowFailsOnlyIfItIsIndexed(
+      String className, String json, String pointer, FieldType type, String member)
+      throws Exception {
+    for (JacksonVersion version : JacksonVersion.values()) {
+      JsonCodec<?> codec = createCodec(version, className);
+      assertThat(decodeRow(codec, expandUuids(json), "/grants/user")).isNotNull();
+      assertThatThrownBy(
+              () -> decodeIndexedRow(codec, expandUuids(json), IndexField.ofJson(pointer, type)))
+          .isInstanceOf(IOException.class)
+          .hasMessageStartingWith("member " + (member == null ? pointer : member) + " ");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+"""
+Listed     | {'parties':[{'type':'person','id':'$LOWER'}]} | /party/id | STRING
+Listed     | {'parties':[{'type':'person','expiresAt':1}]} | /party/id | STRING
+Listed     | {'kind':'person','party':{'id':'$LOWER'}} | /party/id | STRING
+Listed     | {'names':{'$LOWER':'a'}} | /party/id | STRING
+Profile    | {'account':{}} | /account/quota | INTEGER
+Profile    | {'account':null} | /account/locked | BOOLEAN
+Profile    | {'plan':null} | /plan | STRING
+Profile    | {'account':{'level':0}} | /account/level | INTEGER
+Profile    | {'locale':'en'} | /locale | STRING
+Profile    | {'home':'urn:a'} | /home | STRING
+Profile    | {'unknown':'a'} | /unknown | STRING
+Sparse     | {'locked':false} | /locked | BOOLEAN
+Sparse     | {} | /quota | INTEGER
+Sparse     | {} | /tags | STRING
+Sparse     | {} | /account/quota | INTEGER
+Sparse     | {'children':[{'quota':1},{}]} | /children/quota | INTEGER
+Sparse     | {'locale':'en'} | /locale | STRING
+Level      | {'level':127} | /level | STRING
+Permit     | {'by_user_1':'$LOWER','by_rank_1':1} | /user | STRING
+Extensible | {'owner':'$LOWER'} | /owner | STRING
+Device     | {'active':'true'} | /active | STRING
+Device     | {'level':'5'} | /level | STRING
+Device     | {'weight':7} | /weight | INTEGER
+""")
+  void rowWithEveryIndexKeyDecodes(String className, String json, String pointer, FieldType type)
+      throws Exception {
+    for (JacksonVersion version : JacksonVersion.values()) {
+      assertThat(
+              decodeIndexedRow(
+                  createCodec(version, className),
+                  expandUuids(json),
+                  IndexField.ofJson(pointer, type)))
+          .isNotNull();
+    }
+  }
+
+  @Test
+  void rowFailsUnderAnIndexIfItsValueCannotBeEncoded() throws IOException {
+    record Contact(String email, boolean blocked) {
+      @JsonProperty
+      @SuppressWarnings("UnusedMethod") // Jackson calls it.
+      int getLength() {
+        return email.length();
+      }
+    }
+    for (JacksonVersion version : JacksonVersion.values()) {
+      JsonCodec<Contact> codec = TestCodecs.createCodec(version, Contact.class);
+      assertThat(decodeRow(codec, "{}", null)).isEqualTo(new Contact(null, false));
+      assertThatThrownBy(() -> decodeRow(codec, "{}", "/blocked"))
+          .hasMessageContainingAll("length", "@JsonIgnore");
+    }
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       quoteCharacter = '`',
       value = {
-        "{'parties':[{'type':'person','id':'" + UPPER + "'}]} | /parties/id",
-        "{'parties':[{'type':'person','expires_at':1}]} | /parties/expiresAt",
-        "{'kind':'person','party':{'id':'" + UPPER + "'}} | /party/id",
-        "{'names':{'" + UPPER + "':'a'}} | /names"
+        "{'user':'" + UPPER + "'} | /user",
+        "{'user':'ASNFZ4mrze8BI0VniavN7w=='} | /user",
+        "{'user':''} | /user",
+        "{'role':'super_user'} | /role",
+        "{'role':'SUPER-USER'} | /role",
+        "{'role':'SUPER_USER\\u200b'} | /role",
+        "{'role':1} | /role",
+        "{'role':'1'} | /role",
+        "{'expiresAt':1.5} | /expiresAt",
+        "{'expiresAt':''} | /expiresAt",
+        "{'expiresAt':'null'} | /expiresAt",
+        "{'revoked':''} | /revoked",
+        "{'revoked':2} | /revoked",
+        "{'weight':' '} | /weight",
+        "{'Revoked':true} | /revoked",
+        "{'expires_at':5} | /expiresAt",
+        "{' expiresAt':5} | /expiresAt",
+        "{'\\ufeffrole':'VIEWER'} | /role",
+        "{'note':'\\ud83d\\ude00','EXPIRESAT':5} | /expiresAt"
       })
-  void subtypeOfAPropertyAndUuidKeyAreCheckedWithoutAnIndex(String json, String member)
-      throws IOException {
+  void guessedScalarFailsAtAnyDepthWithoutAnIndex(String json, String member) throws IOException {
     for (JacksonVersion version : JacksonVersion.values()) {
-      JsonCodec<Listed> codec = TestCodecs.createCodec(version, Listed.class);
-      assertFails(codec, json, null, member);
-      assertThat(decodeRow(codec, json.replace(UPPER, LOWER).replace("_at", "At"), "/party/id"))
-          .isNotNull();
+      assertFails(TestCodecs.createCodec(version, Flat.class), json, null, member);
+      JsonCodec<Bean> codec = TestCodecs.createCodec(version, Bean.class);
+      assertFails(codec, "{'grants':[null,{}," + json + "]}", null, "/grants" + member);
+      assertFails(
+          codec,
+          "{ 'parent' : {'box':{'content':" + json + "}}}",
+          null,
+          "/parent/box/content" + member);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'owner':'a','tenant':'a','Owner':'b','creator':'" + LOWER + "','unknown':{'Owner':1}}",
+        "{'grants':[{'role':'SUPER_USER','expiresAt':'5','revoked':1},{'expiresAt':1e3}]}",
+        "{'labels':{'VIEWER':'a'},'extras':{'Owner':'" + UPPER + "'},'subject':{'type':'robot'}}"
+      })
+  void exactRowDecodesUnderAnyIndex(String json) throws IOException {
+    for (JacksonVersion version : JacksonVersion.values()) {
+      for (String pointer : List.of("/owner", "/grants/role", "/grants/expiresAt")) {
+        assertThat(decodeRow(TestCodecs.createCodec(version, Bean.class), json, pointer))
+            .isNotNull();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "AQI=", "null", "0123"})
+  void base64IsNotReadAsANumber(String text) throws IOException {
+    @SuppressWarnings("ArrayRecordComponent") // Applications declare such records.
+    record Token(byte[] digest) {}
+    for (JacksonVersion version : JacksonVersion.values()) {
+      JsonCodec<Token> codec = TestCodecs.createCodec(version, Token.class);
+      assertThat(decodeRow(codec, "{'digest':'" + text + "'}", "/digest").digest())
+          .isEqualTo(Base64.getDecoder().decode(text));
+    }
+  }
+
+  @Test
+  void caseInsensitiveMapperMatchesOnlyUnindexedMembers() throws IOException {
+    record Grant(String owner, Role role) {}
+    var jackson2 =
+        JsonMapper.builder()
+            .enable(
+                MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS,
+                MapperFeature.ACCEPT_CASE_INSENSITIVE_PROPERTIES);
+    var jackson3 =
+        tools.jackson.databind.json.JsonMapper.builder()
+            .enable(
+                tools.jackson.databind.MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS,
+                tools.jackson.databind.MapperFeature.ACCEPT_CASE_INSENSITIVE_PROPERTIES);
+    String json = "{'Owner':'a','role':'super_user'}";
+    for (JsonBinding<Grant> binding :
+        List.of(
+            new Jackson2Binding<>(Grant.class, jackson2.build()),
+            new Jackson3Binding<>(Grant.class, jackson3.build()))) {
+      JsonCodec<Grant> codec = new JsonCodec<>(Grant.class, binding);
+      assertThat(decodeRow(codec, json, null)).isEqualTo(new Grant("a", Role.SUPER_USER));
+      assertFails(codec, json, "/owner", "/owner");
+      assertFails(codec, json, "/role", "/role");
+    }
+  }
+
+  @Test
+  void uuidMustBeStoredAsTheMapperWritesIt() throws IOException {
+    var serializer =
+        new JsonSerializer<UUID>() {
+          @Override
+          public void serialize(UUID value, JsonGenerator generator, SerializerProvider provider)
+              throws IOException {
+            generator.writeString(value.toString().toUpperCase(Locale.ROOT));
+          }
+        };
+    var mapper =
+        JsonMapper.builder().addModule(new SimpleModule().addSerializer(UUID.class, serializer));
+    JsonCodec<Flat> codec =
+        new JsonCodec<>(Flat.class, new Jackson2Binding<>(Flat.class, mapper.build()));
+    assertThat(decodeRow(codec, "{'user':'" + UPPER + "'}", "/user").user()).hasToString(LOWER);
+    assertFails(codec, "{'user':'" + LOWER + "'}", null, "/user");
+  }
+
+  @Test
+  void customDeserializerDecidesWhatItsMemberMeans() throws IOException {
+    record Price(@JsonDeserialize(using = CentsDeserializer.class) long cents) {}
+    assertThat(
+            decodeRow(
+                TestCodecs.createCodec(JacksonVersion.JACKSON_2, Price.class),
+                "{'cents':1.5}",
+                null))
+        .isEqualTo(new Price(150));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "12:00:00Z",
+        "12:00Z",
+        "12:00:00+0000",
+        "14:00:00.000+02",
+        "09:30-0230",
+        "14:00+02:00"
+      })
+  void defaultMapperReadsOrdinaryIso8601(String time) throws IOException {
+    record Lease(Instant end) {}
+    JsonCodec<Lease> codec = new JsonCodec<>(Lease.class, new Jackson2Binding<>(Lease.class));
+    assertThat(decodeRow(codec, "{'end':'2030-05-06T" + time + "'}", "/end").end())
+        .isEqualTo("2030-05-06T12:00:00Z");
+  }
+
+  @Test
+  void defaultFailsInEachElementOfACompositeIndex() throws IOException {
+    assertFailsOnlyIfIndexed(
+        Profile.class,
+        "{'members':[{'user':'a','locked':false},{'user':'b'}]}",
+        IndexField.ofJson("/members/user"),
+        IndexField.ofJson("/members/locked", FieldType.BOOLEAN));
+  }
+
+  @Test
+  void checkedMemberDoesNotFailAnotherFieldOfItsIndex() throws IOException {
+    record Lease(Instant end, Locale locale) {}
+    JsonCodec<Lease> codec = new JsonCodec<>(Lease.class, new Jackson2Binding<>(Lease.class));
+    String json = "{'end':'2030-05-06T12:00Z','locale':'en'}";
+    assertThat(
+            decodeIndexedRow(codec, json, IndexField.ofJson("/end"), IndexField.ofJson("/locale"))
+                .locale())
+        .isEqualTo(Locale.ENGLISH);
+  }
+
+  @Test
+  void rowThatTheMapperWroteNeedsNoCatalog() throws IOException {
+    for (JacksonVersion version : JacksonVersion.values()) {
+      JsonCodec<Profile> codec = TestCodecs.createCodec(version, Profile.class);
+      byte[] json = codec.encode(new Profile());
+      assertThat(codec.decodeRow(new byte[] {'k'}, json, () -> fail("read the catalog")).plan)
+          .isEqualTo("free");
+    }
+  }
+
+  @Test
+  void alternativeTypeIdFailsIfItIsIndexed() throws IOException {
+    for (JacksonVersion version : JacksonVersion.values()) {
+      JsonCodec<Principal> codec = TestCodecs.createCodec(version, Principal.class);
+      String written = TestCodecs.toSingleQuoted(codec.encode(new Admin("a")));
+      String otherId = written.contains("root") ? "admin" : "root";
+      assertThat(decodeRow(codec, written, "/type")).isNotNull();
+      assertFails(codec, "{'type':'" + otherId + "'}", "/type", "/type");
+    }
+  }
+
+  @Test
+  void wrappedRootIsChecked() throws IOException {
+    record Id(UUID user) {}
+    var mapper =
+        JsonMapper.builder()
+            .enable(DeserializationFeature.UNWRAP_ROOT_VALUE)
+            .enable(SerializationFeature.WRAP_ROOT_VALUE);
+    JsonCodec<Id> codec =
+        new JsonCodec<>(Id.class, new Jackson2Binding<>(Id.class, mapper.build()));
+    assertFails(codec, "{'Id':{'user':'" + UPPER + "'}}", "/Id/user", "/Id/user");
+    assertThat(decodeRow(codec, "{'Id':{'user':'" + LOWER + "'}}", "/Id/user")).isNotNull();
   }
 
   @Test
@@ -662,35 +596,7 @@ class SpellingTest {
   }
 
   @Test
-  void defaultFailsUnderAFieldOfAnotherType() throws IOException {
-    record Device(boolean active, int level, double weight) {}
-    assertFailsOnlyIfIndexed(Device.class, "{}", IndexField.ofJson("/active"));
-    assertFailsOnlyIfIndexed(Device.class, "{}", IndexField.ofJson("/level"));
-    assertFailsOnlyIfIndexed(Device.class, "{}", IndexField.ofJson("/weight", FieldType.INTEGER));
-    JsonCodec<Device> codec = new JsonCodec<>(Device.class, new Jackson2Binding<>(Device.class));
-    assertThat(
-            decodeIndexedRow(
-                codec,
-                "{'active':'true','level':'5','weight':7}",
-                IndexField.ofJson("/active"),
-                IndexField.ofJson("/level"),
-                IndexField.ofJson("/weight", FieldType.INTEGER)))
-        .isEqualTo(new Device(true, 5, 7));
-  }
-
-  @Test
-  void valueThatTheApplicationsCodeChangesFailsOnlyIfItIsIndexed() throws IOException {
-    record Login(String name, int level) {
-      Login {
-        name = name.toLowerCase(Locale.ROOT);
-        level = Math.max(level, 1);
-      }
-    }
-    assertThat(new Login("Ann", 0)).isEqualTo(new Login("ann", 1));
-    assertFailsOnlyIfIndexed(Login.class, "{'name':'Ann','level':1}", IndexField.ofJson("/name"));
-    assertFailsOnlyIfIndexed(
-        Login.class, "{'name':'ann','level':0}", IndexField.ofJson("/level", FieldType.INTEGER));
-
+  void valueThatACustomDeserializerChangesFailsIfItIsIndexed() throws IOException {
     record Price(@JsonDeserialize(using = CentsDeserializer.class) long cents) {}
     JsonCodec<Price> codec = TestCodecs.createCodec(JacksonVersion.JACKSON_2, Price.class);
     assertThatThrownBy(
@@ -698,14 +604,6 @@ class SpellingTest {
                 decodeIndexedRow(
                     codec, "{'cents':2}", IndexField.ofJson("/cents", FieldType.INTEGER)))
         .hasMessageStartingWith("member /cents ");
-  }
-
-  static final class Fallback {
-    @JsonSetter(nulls = Nulls.SKIP)
-    public Role role = Role.VIEWER;
-
-    public Instant start;
-    public Date end;
   }
 
   @ParameterizedTest
@@ -755,12 +653,14 @@ class SpellingTest {
   }
 
   @Test
-  void queryConvertsAMemberBelowAGenericClass() {
+  void queryConvertsAMemberBelowAGenericOrUnwrappedClass() {
     record Envelope(Box<Holder> holder, Box<Role> role) {}
     for (JacksonVersion version : JacksonVersion.values()) {
       QueryValues values = TestCodecs.createCodec(version, Envelope.class).getQueryValues();
       assertThat(values.convertValue("/holder/content/rank", Role.SUPER_USER)).isEqualTo(1L);
       assertThat(values.convertValue("/role/content", Role.SUPER_USER)).isEqualTo("SUPER_USER");
+      values = TestCodecs.createCodec(version, Permit.class).getQueryValues();
+      assertThat(values.convertValue("/by_rank_1", Role.SUPER_USER)).isEqualTo(1L);
     }
   }
 
@@ -772,16 +672,6 @@ class SpellingTest {
     QueryValues values =
         TestCodecs.createCodec(JacksonVersion.JACKSON_3, Ranked.class).getQueryValues();
     assertThat(values.convertValue("/role", Role.SUPER_USER)).isEqualTo("rank-SUPER_USER");
-  }
-
-  static final class RankSerializer extends tools.jackson.databind.ValueSerializer<Role> {
-    @Override
-    public void serialize(
-        Role role,
-        tools.jackson.core.JsonGenerator generator,
-        tools.jackson.databind.SerializationContext context) {
-      generator.writeString("rank-" + role);
-    }
   }
 
   /** The last of {@code fields} must be named in the failure. */
@@ -812,6 +702,16 @@ class SpellingTest {
     return pointer == null
         ? decodeIndexedRow(codec, json)
         : decodeIndexedRow(codec, json, IndexField.ofJson(pointer));
+  }
+
+  private static JsonCodec<?> createCodec(JacksonVersion version, String className)
+      throws ClassNotFoundException {
+    return TestCodecs.createCodec(
+        version, Class.forName(NonCanonicalRowTest.class.getName() + "$" + className));
+  }
+
+  private static String expandUuids(String json) {
+    return json.replace("$UPPER", UPPER).replace("$LOWER", LOWER);
   }
 
   private static <T> T decodeIndexedRow(JsonCodec<T> codec, String json, IndexField... fields)

@@ -26,10 +26,10 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fails a row that the mapper has decoded by a guess, or from a known spelling that a query would
- * miss. Thread-safe. See journal/typed-spellings.md.
+ * Fails a row that the mapper has decoded by a guess, or from a known encoding that a query would
+ * miss. Thread-safe. See journal/typed-encodings.md.
  */
-public final class SpellingVerifier {
+public final class EncodingVerifier {
   /** Encodes {@code value} with the annotations of property {@code name} of {@code owner}. */
   @FunctionalInterface
   public interface PropertyWriter {
@@ -37,11 +37,11 @@ public final class SpellingVerifier {
   }
 
   /** Describes its type when a row first has a value of it, because types may be recursive. */
-  private final class LazyCheck implements SpellingCheck {
+  private final class LazyCheck implements EncodingCheck {
     private final Type type;
     private final @Nullable Member member;
     private final TextWriter writer;
-    private volatile @Nullable SpellingCheck check;
+    private volatile @Nullable EncodingCheck check;
 
     LazyCheck(Type type, @Nullable Member member, TextWriter writer) {
       this.type = type;
@@ -50,8 +50,8 @@ public final class SpellingVerifier {
     }
 
     @Override
-    public void checkValue(SpellingScan scan) throws IOException {
-      SpellingCheck current = check;
+    public void checkValue(EncodingScan scan) throws IOException {
+      EncodingCheck current = check;
       if (current == null) {
         current = createCheck(type, member, writer);
         check = current;
@@ -65,9 +65,9 @@ public final class SpellingVerifier {
 
   private final MapperInspector mapper;
   private final PropertyWriter propertyWriter;
-  private final SpellingCheck rootCheck;
+  private final EncodingCheck rootCheck;
 
-  public SpellingVerifier(Class<?> type, MapperInspector mapper, PropertyWriter propertyWriter) {
+  public EncodingVerifier(Class<?> type, MapperInspector mapper, PropertyWriter propertyWriter) {
     this.mapper = mapper;
     this.propertyWriter = propertyWriter;
     this.rootCheck = new LazyCheck(type, null, this::writeText);
@@ -82,11 +82,11 @@ public final class SpellingVerifier {
   public void verifyDocument(byte[] json, Predicate<List<String>> isIndexed) throws IOException {
     JsonInput input = new JsonInput(json, /* declinesUnusualText= */ false);
     input.skipWhitespace();
-    new SpellingScan(input, isIndexed).checkValue(rootCheck);
+    new EncodingScan(input, isIndexed).checkValue(rootCheck);
   }
 
   /** Only the application knows what its own deserializer reads, but queries use its serializer. */
-  private SpellingCheck createCheck(Type type, @Nullable Member member, TextWriter writer)
+  private EncodingCheck createCheck(Type type, @Nullable Member member, TextWriter writer)
       throws IOException {
     boolean isCustom =
         (member != null && member.isCustom())
@@ -105,21 +105,21 @@ public final class SpellingVerifier {
           createCheck(content, member, writer);
       case MapType map when !isCustom -> createMapCheck(map, member, writer);
       case BeanType bean when !isCustom -> createBeanCheck(bean, member);
-      default -> SpellingCheck.NONE;
+      default -> EncodingCheck.NONE;
     };
   }
 
-  private SpellingCheck createMapCheck(MapType map, @Nullable Member member, TextWriter writer)
+  private EncodingCheck createMapCheck(MapType map, @Nullable Member member, TextWriter writer)
       throws IOException {
-    SpellingCheck keyCheck =
+    EncodingCheck keyCheck =
         switch (mapper.describeType(map.keyType())) {
           case ScalarType(Class<?> key) when key.isEnum() ->
               ScalarChecks.createEnumCheck(key, this::writeText, mapper);
           case ScalarType(Class<?> key) when key == UUID.class ->
               ScalarChecks.createUuidCheck(this::writeKey);
-          default -> SpellingCheck.NONE;
+          default -> EncodingCheck.NONE;
         };
-    SpellingCheck valueCheck = new LazyCheck(map.valueType(), member, writer);
+    EncodingCheck valueCheck = new LazyCheck(map.valueType(), member, writer);
     return scan -> {
       JsonInput input = scan.input;
       if (input.peekByte() != '{') {
@@ -142,7 +142,7 @@ public final class SpellingVerifier {
   /**
    * A polymorphic type has the members of all its subtypes, and of those that {@code parent} lists.
    */
-  private SpellingCheck createBeanCheck(BeanType bean, @Nullable Member parent) throws IOException {
+  private EncodingCheck createBeanCheck(BeanType bean, @Nullable Member parent) throws IOException {
     Map<String, Class<?>> subtypes = new LinkedHashMap<>(bean.subtypes());
     if (parent != null) {
       subtypes.putAll(parent.subtypes());
@@ -158,8 +158,8 @@ public final class SpellingVerifier {
     for (StoredMember stored : members) {
       Type type = stored.member().type();
       boolean isAmbiguous = !types.computeIfAbsent(stored.name(), _ -> type).equals(type);
-      SpellingCheck check =
-          isAmbiguous ? SpellingCheck.NONE : createMemberCheck(stored.owner(), stored.member());
+      EncodingCheck check =
+          isAmbiguous ? EncodingCheck.NONE : createMemberCheck(stored.owner(), stored.member());
       if (isAmbiguous || !checks.containsKey(stored.name())) {
         checks.put(stored.name(), new MemberCheck(stored.name(), stored.aliases(), check));
       }
@@ -168,14 +168,14 @@ public final class SpellingVerifier {
         parent != null && parent.typeInfo() != null ? parent.typeInfo() : bean.typeInfo();
     if (typeInfo != null && typeInfo.getIdType() != JsonTypeInfo.Id.NONE) {
       if (typeInfo.getInclusionType() == JsonTypeInfo.As.WRAPPER_OBJECT) {
-        return SpellingCheck.NONE;
+        return EncodingCheck.NONE;
       }
       String name =
           Objects.requireNonNullElse(typeInfo.getPropertyName(), "").isEmpty()
               ? typeInfo.getIdType().getDefaultPropertyName()
               : typeInfo.getPropertyName();
       if (name != null && typeInfo.getInclusionType() != JsonTypeInfo.As.EXTERNAL_PROPERTY) {
-        SpellingCheck check = ScalarChecks.createTypeIdCheck(subtypes.keySet());
+        EncodingCheck check = ScalarChecks.createTypeIdCheck(subtypes.keySet());
         checks.put(name, new MemberCheck(name, List.of(), check));
       }
     }
@@ -208,7 +208,7 @@ public final class SpellingVerifier {
     return members;
   }
 
-  private SpellingCheck createMemberCheck(Class<?> owner, Member member) {
+  private EncodingCheck createMemberCheck(Class<?> owner, Member member) {
     return new LazyCheck(
         member.type(),
         member,
@@ -234,7 +234,7 @@ public final class SpellingVerifier {
   }
 
   private static String toText(byte[] json) {
-    return new SpellingScan(new JsonInput(json, /* declinesUnusualText= */ false), _ -> false)
+    return new EncodingScan(new JsonInput(json, /* declinesUnusualText= */ false), _ -> false)
         .readText();
   }
 }

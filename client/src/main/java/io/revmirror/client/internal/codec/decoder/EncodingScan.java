@@ -5,27 +5,27 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** One pass of a {@link SpellingCheck} over a document that the mapper has accepted. */
-final class SpellingScan {
+/** One pass of a {@link EncodingCheck} over a document that the mapper has accepted. */
+final class EncodingScan {
   /** Jackson's default limit. */
   private static final int MAX_DEPTH = 1000;
 
   final JsonInput input;
 
-  /** The member names that lead to the current value, as the class spells them. */
+  /** The member names that lead to the current value, as the class names them. */
   private String[] path = new String[4];
 
   private int depth;
 
   private final Predicate<List<String>> isIndexed;
 
-  SpellingScan(JsonInput input, Predicate<List<String>> isIndexed) {
+  EncodingScan(JsonInput input, Predicate<List<String>> isIndexed) {
     this.input = input;
     this.isIndexed = isIndexed;
   }
 
   /** Applies {@code check} to the next value or, as an index does, to each of its elements. */
-  void checkValue(SpellingCheck check) throws IOException {
+  void checkValue(EncodingCheck check) throws IOException {
     if (input.peekByte() == '[') {
       for (boolean hasItem = input.seekFirstItem('[', ']');
           hasItem;

@@ -1,0 +1,134 @@
+package io.revmirror.client.internal.codec;
+
+import java.math.BigDecimal;
+import java.net.URL;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.OffsetDateTime;
+import java.time.OffsetTime;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.time.temporal.ChronoUnit;
+import java.util.Calendar;
+import java.util.Date;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.TimeZone;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Compares instances of the JDK's classes, whose fields cannot be opened. */
+final class JdkValues {
+  private JdkValues() {}
+
+  /** Returns the content of an optional or atomic reference, and any other value itself. */
+  static @Nullable Object unwrapReference(@Nullable Object value) {
+    return switch (value) {
+      case Optional<?> optional -> unwrapReference(optional.orElse(null));
+      case AtomicReference<?> reference -> unwrapReference(reference.get());
+      case AtomicBoolean flag -> flag.get();
+      case OptionalInt number -> number.isPresent() ? number.getAsInt() : null;
+      case OptionalLong number -> number.isPresent() ? number.getAsLong() : null;
+      case OptionalDouble number -> number.isPresent() ? number.getAsDouble() : null;
+      case null, default -> value;
+    };
+  }
+
+  /** Returns whether a mapper gives such a value for the declared type {@code Object}. */
+  static boolean isUntyped(Object value) {
+    return value instanceof String
+        || value instanceof Number
+        || value instanceof Boolean
+        || value instanceof List
+        || value instanceof Map;
+  }
+
+  /**
+   * Returns whether {@code actual} equals {@code expected}, is the same number, or is the same time
+   * in another zone or with a truncated fraction of a second, as a mapper's settings may ask.
+   */
+  static boolean isEquivalent(Object expected, Object actual) {
+    if (expected instanceof URL) {
+      return actual instanceof URL && haveEqualText(expected, actual); // URL.equals resolves hosts.
+    }
+    if (Objects.deepEquals(expected, actual)) {
+      return true;
+    }
+    if (expected instanceof Number && actual instanceof Number) {
+      return haveEqualText(expected, actual) || isSameNumber(expected, actual);
+    }
+    Instant expectedTime = toInstant(expected);
+    if (expectedTime != null) {
+      Instant actualTime = toInstant(actual);
+      return Stream.of(ChronoUnit.NANOS, ChronoUnit.MICROS, ChronoUnit.MILLIS, ChronoUnit.SECONDS)
+          .anyMatch(unit -> expectedTime.truncatedTo(unit).equals(actualTime));
+    }
+    // These classes do not implement equals, or not for every instance of one value.
+    return switch (expected) {
+      case Pattern pattern when actual instanceof Pattern other ->
+          pattern.flags() == other.flags() && haveEqualText(pattern, other);
+      case TimeZone zone when actual instanceof TimeZone other ->
+          zone.getID().equals(other.getID());
+      case CharSequence _ -> actual instanceof CharSequence && haveEqualText(expected, actual);
+      default -> expected.getClass() == Object.class && actual.getClass() == Object.class;
+    };
+  }
+
+  static boolean isTime(Object value) {
+    return toInstant(value) != null;
+  }
+
+  /** Returns a hash that is usually equal for equivalent values. */
+  static int computeHash(Object value) {
+    if (value instanceof Number number) {
+      return Long.hashCode(number.longValue());
+    }
+    Instant time = toInstant(value);
+    if (time != null) {
+      return Long.hashCode(time.getEpochSecond());
+    }
+    return value.getClass().isArray() ? 0 : value.toString().hashCode();
+  }
+
+  private static boolean haveEqualText(Object first, Object second) {
+    return first.toString().equals(second.toString());
+  }
+
+  private static boolean isSameNumber(Object first, Object second) {
+    try {
+      return new BigDecimal(first.toString()).compareTo(new BigDecimal(second.toString())) == 0;
+    } catch (NumberFormatException _) {
+      return false; // NaN or an infinity.
+    }
+  }
+
+  /** Maps a time or duration to the time line, so that all of them compare alike. */
+  @SuppressWarnings("JavaUtilDate") // The application chooses the class.
+  private static @Nullable Instant toInstant(Object value) {
+    return switch (value) {
+      case Instant time -> time;
+      case OffsetDateTime time -> time.toInstant();
+      case ZonedDateTime time -> time.toInstant();
+      case LocalDateTime time -> time.toInstant(ZoneOffset.UTC);
+      case LocalTime time -> Instant.EPOCH.plusNanos(time.toNanoOfDay());
+      case OffsetTime time ->
+          Instant.ofEpochSecond(
+              -time.getOffset().getTotalSeconds(), time.toLocalTime().toNanoOfDay());
+      case Duration duration when Math.abs(duration.toDays()) < Integer.MAX_VALUE ->
+          Instant.EPOCH.plus(duration);
+      case Date date -> Instant.ofEpochMilli(date.getTime());
+      case Calendar calendar -> calendar.toInstant();
+      default -> null;
+    };
+  }
+}

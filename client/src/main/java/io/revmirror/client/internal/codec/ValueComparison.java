@@ -1,0 +1,432 @@
+package io.revmirror.client.internal.codec;
+
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import java.io.IOException;
+import java.lang.reflect.Array;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedCollection;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares the value of one put with the value that its row decodes to, field by field. It does not
+ * rely on the application's getters or {@code equals}, which may hide a field. Collections compare
+ * by content, whatever their classes. See journal/typed-round-trip.md.
+ */
+@SuppressWarnings("ReferenceEquality") // Identity detects cycles and shared objects.
+final class ValueComparison {
+  /** The depth to which {@link #computeHash} descends, which also ends cycles. */
+  private static final int MAX_HASH_DEPTH = 4;
+
+  /**
+   * The first value that differs.
+   *
+   * @param path the field names, map keys and list indexes that lead to it
+   */
+  record Difference(String path, String problem) {
+    Difference prependSegment(@Nullable Object segment) {
+      return new Difference("/" + segment + path, problem);
+    }
+
+    IOException toException() {
+      return new IOException((path.isEmpty() ? "the value " : "field " + path + " ") + problem);
+    }
+  }
+
+  private static final Difference OTHER_VALUE =
+      new Difference(
+          "",
+          "would read back with another value; give it a getter and a setter or creator parameter that keep its value, or mark it transient or @JsonIgnore if it need not be stored");
+
+  private record IdentityPair(Object expected, Object actual) {
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof IdentityPair pair
+          && pair.expected == expected
+          && pair.actual == actual;
+    }
+
+    @Override
+    public int hashCode() {
+      return 31 * System.identityHashCode(expected) + System.identityHashCode(actual);
+    }
+  }
+
+  private final JsonBinding<?> binding;
+  private final ClassCatalog catalog;
+
+  /** The pairs that are equal or still being compared. A failed trial removes its own. */
+  private final Set<IdentityPair> assumedPairs = new HashSet<>();
+
+  private final List<IdentityPair> assumptionOrder = new ArrayList<>();
+
+  /** The fields that {@code @JsonIgnoreProperties} on the enclosing field excludes. */
+  private List<String> ignoredFieldNames = List.of();
+
+  private long comparisonCount;
+
+  private ValueComparison(JsonBinding<?> binding, ClassCatalog catalog) {
+    this.binding = binding;
+    this.catalog = catalog;
+  }
+
+  /**
+   * Returns null if {@code actual}, the decoded value, has all the state of {@code expected}.
+   *
+   * @throws IOException if {@code expected} contains an instance of a class that can only read
+   */
+  static @Nullable Difference findDifference(
+      Object expected, Object actual, JsonBinding<?> binding, ClassCatalog catalog)
+      throws IOException {
+    return new ValueComparison(binding, catalog).compareValues(expected, actual);
+  }
+
+  private @Nullable Difference compareValues(
+      @Nullable Object expectedValue, @Nullable Object actualValue) throws IOException {
+    comparisonCount++;
+    if (expectedValue == actualValue
+        || (expectedValue instanceof String && expectedValue.equals(actualValue))) {
+      return null;
+    }
+    Object expected = unwrapValue(expectedValue);
+    Object actual = unwrapValue(actualValue);
+    if (expected == null || actual == null) {
+      return expected == actual ? null : OTHER_VALUE;
+    }
+    return switch (expected) {
+      case Map<?, ?> map when actual instanceof Map<?, ?> other -> compareMaps(map, other);
+      case Collection<?> collection when actual instanceof Collection<?> other ->
+          compareCollections(collection, other);
+      case Map.Entry<?, ?> entry when actual instanceof Map.Entry<?, ?> other ->
+          compareEntries(entry, other);
+      case Enum<?> _ when actual instanceof Enum -> expected == actual ? null : OTHER_VALUE;
+      default -> compareObjects(expected, actual);
+    };
+  }
+
+  /** Returns a tree as maps and lists, an array as a list, and the content of a reference. */
+  private @Nullable Object unwrapValue(@Nullable Object value) throws IOException {
+    Object content = JdkValues.unwrapReference(value);
+    if (content == null || content instanceof byte[] || content instanceof char[]) {
+      return content;
+    }
+    if (content.getClass().isArray()) {
+      return IntStream.range(0, Array.getLength(content))
+          .mapToObj(index -> Array.get(content, index))
+          .toList();
+    }
+    return binding.isTree(content) ? convertValue(content, Object.class) : content;
+  }
+
+  private @Nullable Difference compareObjects(Object expected, Object actual) throws IOException {
+    Class<?> type = expected.getClass();
+    boolean isJdkValue = !ClassCatalog.isApplicationClass(type);
+    if (isJdkValue && JdkValues.isEquivalent(expected, actual)) {
+      return null;
+    }
+    if (JdkValues.isTime(expected) && JdkValues.isTime(actual) && isJdkValue) {
+      return new Difference(
+          "",
+          "would read back as another time; use a format that the mapper writes and reads alike, and that keeps at least the seconds, or truncate the time before the put");
+    }
+    if (type == actual.getClass()) {
+      return isJdkValue ? OTHER_VALUE : compareInstances(expected, actual);
+    }
+    if (JdkValues.isUntyped(actual)) {
+      return compareUntyped(expected, actual);
+    }
+    return new Difference(
+        "",
+        "is a %s, but would read back as a %s; declare that class, or list it in @JsonSubTypes under a @JsonTypeInfo"
+            .formatted(type.getName(), actual.getClass().getName()));
+  }
+
+  /** Where the declared type is {@code Object}, a read gives the JSON itself, such as a map. */
+  private @Nullable Difference compareUntyped(Object expected, Object actual) throws IOException {
+    if (!ClassCatalog.isApplicationClass(expected.getClass())) {
+      Object json = convertValue(expected, Object.class);
+      boolean isEqual =
+          actual instanceof String
+              ? actual.equals(String.valueOf(json))
+              : !JdkValues.isUntyped(expected) && compareValues(json, actual) == null;
+      return isEqual ? null : OTHER_VALUE;
+    }
+    Class<?> type =
+        expected instanceof Enum<?> constant ? constant.getDeclaringClass() : expected.getClass();
+    Object decoded;
+    try {
+      decoded = convertValue(actual, type);
+    } catch (IOException _) {
+      decoded = null;
+    }
+    return type.isInstance(decoded)
+        ? compareValues(expected, decoded)
+        : new Difference(
+            "",
+            "is a %s, which the mapper cannot decode from its JSON; give the class a creator, or put a Map"
+                .formatted(type.getName()));
+  }
+
+  private @Nullable Object convertValue(Object value, Class<?> type) throws IOException {
+    return binding.readValue(binding.writeValue(value, Inclusion.CONFIGURED), type);
+  }
+
+  private @Nullable Difference compareInstances(Object expected, Object actual) throws IOException {
+    Difference difference = compareFields(expected, actual);
+    Class<?> closedClass = catalog.getLayout(expected.getClass()).closedClass;
+    return difference != null
+            || closedClass == Object.class
+            || JdkValues.isEquivalent(expected, actual)
+        ? difference
+        : new Difference(
+            "",
+            "has fields of %s that cannot be opened, and does not equal its decoded value; open that package to Jackson, or implement equals"
+                .formatted(closedClass.getName()));
+  }
+
+  private @Nullable Difference compareFields(Object expected, Object actual) throws IOException {
+    ClassLayout layout = catalog.getLayout(expected.getClass());
+    String problem = layout.findWriteProblem();
+    if (problem != null) {
+      throw new IOException(problem);
+    }
+    IdentityPair pair = new IdentityPair(expected, actual);
+    if (!assumedPairs.add(pair)) {
+      return null;
+    }
+    assumptionOrder.add(pair);
+    List<String> ignoredNames = ignoredFieldNames;
+    try {
+      for (Field field : layout.comparedFields) {
+        if (ignoredNames.contains(field.getName())) {
+          continue;
+        }
+        ignoredFieldNames = findIgnoredNames(field);
+        Difference difference = compareValues(readField(field, expected), readField(field, actual));
+        if (difference != null && !isNullReadAsEmpty(layout, field, expected, actual)) {
+          return difference.prependSegment(field.getName());
+        }
+      }
+      ignoredFieldNames = List.of();
+      for (Map.Entry<String, Method> getter : layout.comparedGetters.entrySet()) {
+        Difference difference =
+            ignoredNames.contains(getter.getKey())
+                ? null
+                : compareValues(
+                    callGetter(getter.getValue(), expected), callGetter(getter.getValue(), actual));
+        if (difference != null) {
+          return difference.prependSegment(getter.getKey());
+        }
+      }
+      return null;
+    } finally {
+      ignoredFieldNames = ignoredNames;
+    }
+  }
+
+  /** Returns whether the getter of {@code field} presents null as the decoded, empty collection. */
+  private static boolean isNullReadAsEmpty(
+      ClassLayout layout, Field field, Object expected, Object actual) throws IOException {
+    Method getter = layout.getters.get(field);
+    return getter != null
+        && readField(field, expected) == null
+        && isEmptyCollection(readField(field, actual))
+        && isEmptyCollection(callGetter(getter, expected));
+  }
+
+  private static boolean isEmptyCollection(@Nullable Object value) {
+    return (value instanceof Collection<?> collection && collection.isEmpty())
+        || (value instanceof Map<?, ?> map && map.isEmpty());
+  }
+
+  private static List<String> findIgnoredNames(Field field) {
+    JsonIgnoreProperties ignored = field.getAnnotation(JsonIgnoreProperties.class);
+    return ignored == null || ignored.allowGetters() || ignored.allowSetters()
+        ? List.of()
+        : List.of(ignored.value());
+  }
+
+  private @Nullable Difference compareMaps(Map<?, ?> expected, Map<?, ?> actual)
+      throws IOException {
+    Difference difference = compareUnordered(expected.entrySet(), actual.entrySet());
+    return difference != null ? difference : compareCollectionFields(expected, actual);
+  }
+
+  private @Nullable Difference compareEntries(Map.Entry<?, ?> expected, Map.Entry<?, ?> actual)
+      throws IOException {
+    Difference difference = compareValues(expected.getKey(), actual.getKey());
+    if (difference == null) {
+      difference = compareValues(expected.getValue(), actual.getValue());
+    }
+    return difference == null ? null : difference.prependSegment(expected.getKey());
+  }
+
+  private @Nullable Difference compareCollections(Collection<?> expected, Collection<?> actual)
+      throws IOException {
+    Difference difference =
+        isOrdered(expected) && isOrdered(actual)
+            ? compareOrdered(expected, actual)
+            : compareUnordered(expected, actual);
+    return difference != null ? difference : compareCollectionFields(expected, actual);
+  }
+
+  private static boolean isOrdered(Collection<?> collection) {
+    return collection instanceof SequencedCollection && !(collection instanceof Set);
+  }
+
+  /**
+   * Compares the fields of the application's own collection class. If the row decodes to another
+   * class, they are lost. That matters only in a subclass of a class such as {@code ArrayList},
+   * where they cannot be the implementation of the content.
+   */
+  private @Nullable Difference compareCollectionFields(Object expected, Object actual)
+      throws IOException {
+    if (!ClassCatalog.isApplicationClass(expected.getClass())) {
+      return null;
+    }
+    if (expected.getClass() == actual.getClass()) {
+      return compareFields(expected, actual);
+    }
+    ClassLayout layout = catalog.getLayout(expected.getClass());
+    return layout.comparedFields.isEmpty()
+            || layout.closedClass == Object.class
+            || Modifier.isAbstract(layout.closedClass.getModifiers())
+        ? null
+        : OTHER_VALUE.prependSegment(layout.comparedFields.getFirst().getName());
+  }
+
+  private @Nullable Difference compareOrdered(Collection<?> expected, Collection<?> actual)
+      throws IOException {
+    if (expected.size() != actual.size()) {
+      return OTHER_VALUE;
+    }
+    Iterator<?> actualElements = actual.iterator();
+    int index = 0;
+    for (Object element : expected) {
+      Difference difference = compareValues(element, actualElements.next());
+      if (difference != null) {
+        return difference.prependSegment(index);
+      }
+      index++;
+    }
+    return null;
+  }
+
+  /** Pairs the elements with equal hashes first, and then all that remain. */
+  private @Nullable Difference compareUnordered(Collection<?> expected, Collection<?> actual)
+      throws IOException {
+    if (expected.size() != actual.size()) {
+      return OTHER_VALUE;
+    }
+    List<@Nullable Object> candidates = new ArrayList<>(actual);
+    Map<Integer, Deque<Integer>> indexesByHash = new HashMap<>();
+    for (int index = 0; index < candidates.size(); index++) {
+      indexesByHash
+          .computeIfAbsent(computeHash(candidates.get(index), 0), _ -> new ArrayDeque<>(1))
+          .add(index);
+    }
+    List<@Nullable Object> unpairedElements = new ArrayList<>();
+    for (Object element : expected) {
+      Deque<Integer> indexes = indexesByHash.get(computeHash(element, 0));
+      if (indexes == null || removeEqualCandidate(element, indexes, candidates) != null) {
+        unpairedElements.add(element);
+      }
+    }
+    if (unpairedElements.isEmpty()) {
+      return null;
+    }
+    Deque<Integer> remainingIndexes =
+        new ArrayDeque<>(indexesByHash.values().stream().flatMap(Deque::stream).sorted().toList());
+    for (Object element : unpairedElements) {
+      Difference difference = removeEqualCandidate(element, remainingIndexes, candidates);
+      if (difference != null) {
+        return difference;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Removes from {@code indexes} that of a candidate that equals {@code element}, and returns null.
+   * Otherwise returns the difference from the candidate with which it agrees in the most values.
+   */
+  private @Nullable Difference removeEqualCandidate(
+      @Nullable Object element, Deque<Integer> indexes, List<@Nullable Object> candidates)
+      throws IOException {
+    Difference closestDifference = OTHER_VALUE;
+    long maxComparisonCount = 0;
+    for (Iterator<Integer> iterator = indexes.iterator(); iterator.hasNext(); ) {
+      int assumptionCount = assumptionOrder.size();
+      long initialComparisonCount = comparisonCount;
+      Difference difference = compareValues(element, candidates.get(iterator.next()));
+      if (difference == null) {
+        iterator.remove();
+        return null;
+      }
+      while (assumptionOrder.size() > assumptionCount) {
+        assumedPairs.remove(assumptionOrder.removeLast());
+      }
+      if (comparisonCount - initialComparisonCount > maxComparisonCount) {
+        maxComparisonCount = comparisonCount - initialComparisonCount;
+        closestDifference = difference;
+      }
+    }
+    return closestDifference;
+  }
+
+  /** Returns a hash that is usually equal for equal values. It only saves comparisons. */
+  private int computeHash(@Nullable Object wrappedValue, int depth) {
+    Object value = JdkValues.unwrapReference(wrappedValue);
+    if (value == null || depth > MAX_HASH_DEPTH) {
+      return 0;
+    }
+    return switch (value) {
+      case String text -> text.hashCode();
+      case Enum<?> constant -> constant.name().hashCode();
+      case Map.Entry<?, ?> entry ->
+          depth == 0
+              ? computeHash(entry.getKey(), depth + 1)
+              : computeHash(entry.getKey(), depth) ^ computeHash(entry.getValue(), depth);
+      case Map<?, ?> map -> computeHash(map.entrySet(), depth);
+      case Collection<?> collection ->
+          collection.stream().mapToInt(element -> computeHash(element, depth + 1)).sum();
+      case Object _ when !ClassCatalog.isApplicationClass(value.getClass()) ->
+          JdkValues.computeHash(value);
+      default -> {
+        int hash = 0;
+        for (Field field : catalog.getLayout(value.getClass()).comparedFields) {
+          hash = 31 * hash + computeHash(readField(field, value), depth + 1);
+        }
+        yield hash;
+      }
+    };
+  }
+
+  private static @Nullable Object callGetter(Method getter, Object owner) throws IOException {
+    try {
+      return getter.invoke(owner);
+    } catch (ReflectiveOperationException e) {
+      throw new IOException(getter + " has failed", e);
+    }
+  }
+
+  private static @Nullable Object readField(Field field, Object owner) {
+    try {
+      return field.get(owner);
+    } catch (IllegalAccessException e) {
+      throw new LinkageError(field + " was opened", e);
+    }
+  }
+}

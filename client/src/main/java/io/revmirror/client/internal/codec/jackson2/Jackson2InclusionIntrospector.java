@@ -1,0 +1,50 @@
+package io.revmirror.client.internal.codec.jackson2;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.databind.AnnotationIntrospector;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectWriter;
+import com.fasterxml.jackson.databind.SerializationConfig;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.introspect.Annotated;
+import com.fasterxml.jackson.databind.introspect.AnnotationIntrospectorPair;
+import com.fasterxml.jackson.databind.ser.DefaultSerializerProvider;
+import io.revmirror.client.internal.codec.Inclusion;
+
+/** Makes a Jackson 2 mapper write the members of an {@link Inclusion}. */
+final class Jackson2InclusionIntrospector extends AnnotationIntrospectorPair {
+  private static final long serialVersionUID = 1;
+
+  private final Inclusion inclusion;
+
+  private Jackson2InclusionIntrospector(AnnotationIntrospector configured, Inclusion inclusion) {
+    super(configured, nopInstance());
+    this.inclusion = inclusion;
+  }
+
+  /** Returns a writer with the other settings of {@code mapper}, which it leaves unchanged. */
+  static ObjectWriter createWriter(ObjectMapper mapper, Inclusion inclusion) {
+    // Unlike ObjectMapper.copy, this works for any subclass of the mapper.
+    SerializationConfig config = mapper.getSerializationConfig();
+    ObjectMapper wider =
+        new ObjectMapper()
+            .setConfig(
+                config.with(
+                    new Jackson2InclusionIntrospector(
+                        config.getAnnotationIntrospector(), inclusion)))
+            .setSerializerFactory(mapper.getSerializerFactory());
+    if (mapper.getSerializerProvider().getClass() == DefaultSerializerProvider.Impl.class) {
+      wider.setSerializerProvider(
+          ((DefaultSerializerProvider) mapper.getSerializerProvider()).copy());
+    }
+    return wider
+        .writer()
+        .with(mapper.getFactory())
+        .without(SerializationFeature.FAIL_ON_EMPTY_BEANS);
+  }
+
+  @Override
+  public JsonInclude.Value findPropertyInclusion(Annotated element) {
+    return inclusion.toAnnotationValue();
+  }
+}
