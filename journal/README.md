@@ -99,7 +99,8 @@ the performance targets, which are [under Measurements](#measurements).
 - [client-hosts](client-hosts.md): After an error such as an exhausted heap, replace threads and sockets but keep an intact copy.
 - [client-boundary](client-boundary.md): The API package reaches its implementation through a service provider, which removes a package cycle.
 - [client-packaging](client-packaging.md): Publish jars with relocated dependencies, built in separate modules.
-- [typed-spellings](typed-spellings.md): Scan each row that the mapper decodes for guessed spellings; those that the application allows fail only under an index.
+- [typed-encodings](typed-encodings.md): Scan each row that the mapper decodes for guessed encodings; those that the application allows fail only under an index.
+- [typed-round-trip](typed-round-trip.md): Accept a closed set of classes, and compare each put with its decoded row, field by field.
 - [typed-put](typed-put.md): A put merges only into a row that the transaction has read or guarded, and refuses to guess an object's identity.
 
 ## Interfaces and operations
@@ -350,18 +351,6 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-tsv-export-has-commas](bug-tsv-export-has-commas.md): `export x.tsv` wrote commas.
 - [bug-tutorial-revocation-at-quota](bug-tutorial-revocation-at-quota.md): The tutorial's `revokeUser` failed at a quota.
 - [bug-two-common-names](bug-two-common-names.md): A certificate with the subject `CN=alice,CN=Users,...` got the name `Users`, so revoking `alice` had no effect.
-- [bug-typed-absent-computed-member](bug-typed-absent-computed-member.md): Under `NON_NULL`, a typed read accepted a row that lacked an indexed computed member, so a query missed it.
-- [bug-typed-ambiguous-getter](bug-typed-ambiguous-getter.md): A typed read discarded a collection that only a record's getter reached, and restored a removed last element.
-- [bug-typed-checks-refused-valid-use](bug-typed-checks-refused-valid-use.md): The stricter typed checks refused reads and writes that were correct in 0.4.0.
-- [bug-typed-computed-collection](bug-typed-computed-collection.md): Open: some classes whose collection has only a getter do not read back what a typed put saved.
-- [bug-typed-ignored-field](bug-typed-ignored-field.md): Open: a merge drops a change of an unwritten member that its comparison does not encode.
-- [bug-typed-nondeterministic-decoding](bug-typed-nondeterministic-decoding.md): Open: a valid merge is refused if two decodings of its row differ.
-- [bug-typed-put-reads-back-initial-value](bug-typed-put-reads-back-initial-value.md): A typed put of false, null or an empty list read back as the field's initial value, if the mapper omitted it.
-- [bug-typed-row-missed-by-query](bug-typed-row-missed-by-query.md): A typed row decoded to a value whose query missed it, so a revocation by index left the row.
-- [bug-typed-sibling-hides-member](bug-typed-sibling-hides-member.md): A typed read accepted an element without its indexed computed member beside other elements, so a query missed the row.
-- [bug-typed-unchecked-members](bug-typed-unchecked-members.md): A typed read returned a value that its query missed, and a merge dropped a change, for members that the index check did not see.
-- [bug-typed-varying-members](bug-typed-varying-members.md): Open: the typed checks misjudged varying members, and still accept wrong cases that they cannot tell from valid ones.
-- [bug-typed-wide-comparison](bug-typed-wide-comparison.md): A wider comparison of unwritten members dropped a password change and refused valid merges.
 - [bug-uncommitted-id-expires-early](bug-uncommitted-id-expires-early.md): Open: an uncommitted id can resolve to `OUTCOME_EXPIRED` although its history is retained, if its session is older than the log.
 - [bug-unreadable-catalog-displaces-backup](bug-unreadable-catalog-displaces-backup.md): An unreadable earlier catalog made a running backup move its current one away.
 - [bug-untrue-command-results](bug-untrue-command-results.md): Some commands printed untrue messages or exit codes.

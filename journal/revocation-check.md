@@ -30,7 +30,7 @@ The scripts were not kept in the repository; the steps are below.
 | A delayed etcd transaction deleted `revoked/bob` and put a grant after `etcdctl` had failed or been killed. Access returned, 3 of 3 times. | A write needs a recently acknowledged HTTP/2 ping (`WriteGate`), and a canceled one is not forwarded again. A ping before each write would cost a round trip each. Trusting a new connection was rejected, as its request may have waited in the listen backlog. So was any acknowledgment within 1 s: with a short timeout, it can precede the cancellation in one delayed burst. The leader's queue still uses its own 4 s. |
 | At the memory quota the documented revocation was refused, because its first command creates a row. | A small update may create one row if it also deletes a key, and the recipe does so. Inserts would use up headroom for any small row, for one with a reason, or for one with an empty value. |
 | `identity revoke` with a mistyped name reported plain success. | It prints `UNKNOWN IDENTITY` unless a node has seen the name since its start. Open connections alone would miss a job between two runs. |
-| A stored `{}` or `{"b":null}` decoded to a `boolean b` of false, for which a query missed the row. So did a field's initial value, and a `Locale` or `URI` in another spelling. | [Refused if an index reads the member](typed-spellings.md#defaults-and-other-classes) |
+| A stored `{}` or `{"b":null}` decoded to a `boolean b` of false, for which a query missed the row. So did a field's initial value, and a `Locale` or `URI` in another spelling. | [Refused if an index reads the member](typed-encodings.md#defaults-and-other-classes) |
 
 ## What remains
 

@@ -14,9 +14,11 @@ public abstract class Table<T> {
   protected Table() {}
 
   /**
-   * Returns a table of JSON values that Jackson 2 binds to {@code type}, typically a record.
+   * Returns a table of JSON values that Jackson 2 binds to {@code type}, typically a record. A put
+   * fails with {@code INVALID_VALUE} unless its row reads back with all fields of the value.
    *
-   * @throws IllegalArgumentException if {@code type} uses annotations of Jackson 3 databind
+   * @throws IllegalArgumentException if {@code type} uses annotations of Jackson 3 databind, or has
+   *     a collection or map with only a getter
    */
   public static <T> Table<T> ofJson(String prefix, Class<T> type) {
     return of(prefix, InstalledProvider.INSTANCE.createJsonCodec(type));
@@ -28,7 +30,7 @@ public abstract class Table<T> {
    * @param mapper an {@code ObjectMapper} of Jackson 2 or 3; declared as {@code Object} so that a
    *     program needs only one of them on its class path
    * @throws IllegalArgumentException if {@code mapper} is neither, or if {@code type} uses databind
-   *     annotations of the other version
+   *     annotations of the other version or has a collection or map with only a getter
    */
   public static <T> Table<T> ofJson(String prefix, Class<T> type, Object mapper) {
     return of(

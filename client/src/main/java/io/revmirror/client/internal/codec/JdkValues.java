@@ -21,6 +21,7 @@ import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.TimeZone;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
@@ -42,6 +43,15 @@ final class JdkValues {
       case OptionalDouble number -> number.isPresent() ? number.getAsDouble() : null;
       case null, default -> value;
     };
+  }
+
+  /** Returns whether {@code value} has one of the most frequent classes with an exact equals. */
+  static boolean isCommonScalar(Object value) {
+    return value instanceof String
+        || value instanceof Long
+        || value instanceof Integer
+        || value instanceof Boolean
+        || value instanceof UUID;
   }
 
   /** Returns whether a mapper gives such a value for the declared type {@code Object}. */

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedCollection;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -97,7 +98,9 @@ final class ValueComparison {
       @Nullable Object expectedValue, @Nullable Object actualValue) throws IOException {
     comparisonCount++;
     if (expectedValue == actualValue
-        || (expectedValue instanceof String && expectedValue.equals(actualValue))) {
+        || (expectedValue != null
+            && JdkValues.isCommonScalar(expectedValue)
+            && expectedValue.equals(actualValue))) {
       return null;
     }
     Object expected = unwrapValue(expectedValue);
@@ -388,12 +391,14 @@ final class ValueComparison {
 
   /** Returns a hash that is usually equal for equal values. It only saves comparisons. */
   private int computeHash(@Nullable Object wrappedValue, int depth) {
+    if (wrappedValue instanceof String || wrappedValue instanceof UUID) {
+      return wrappedValue.hashCode();
+    }
     Object value = JdkValues.unwrapReference(wrappedValue);
     if (value == null || depth > MAX_HASH_DEPTH) {
       return 0;
     }
     return switch (value) {
-      case String text -> text.hashCode();
       case Enum<?> constant -> constant.name().hashCode();
       case Map.Entry<?, ?> entry ->
           depth == 0

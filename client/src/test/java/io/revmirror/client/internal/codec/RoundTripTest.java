@@ -373,6 +373,7 @@ class RoundTripTest {
   }
 
   @Test
+  @SuppressWarnings("NullOptional") // An uninitialized field reads back as an empty Optional.
   void comparesTheContentOfOptionalsAndTrees() throws IOException {
     if (version == JacksonVersion.JACKSON_2) {
       record Trees(JsonNode tree, JsonNode absent) {}

@@ -1,4 +1,4 @@
-# Spellings in typed rows
+# Non-canonical encodings in typed rows
 
 ## Problem
 
@@ -40,14 +40,14 @@ every key of the encoding. The record decoder declines a row that lacks a primit
 | Read the catalog first, and encode only if the member is indexed | Cheaper on a mirror, but a direct client would send a further request for every bean with a null member |
 | Encode first, and read the catalog only if the bytes differ | Chosen. A row that the mapper reads costs one encoding more if it has such a member. |
 
-A member that the mapper does not write stays unchecked: it omits a default under `NON_DEFAULT`, or cannot encode the class. An index
-on such a member is sparse by the application's choice.
-
-The comparison now covers every member, omitted ones included: see [bug-typed-row-missed-by-query.md](bug-typed-row-missed-by-query.md).
+That still missed about twenty forms, among them `NON_DEFAULT`, `@JsonUnwrapped`, type ids, array shapes and the application's constructors. A case for each
+form failed in every review. The scan now defers nothing: every row that the mapper reads is encoded again without `@JsonInclude`, and must have each index key of
+that encoding. A row that equals the encoding skips the scan. The record decoder declines a row whose constructor changes a component or edits a collection.
+A member that is only read [cannot be queried](typed-round-trip.md).
 
 ## Cost
 
-`SpellingCost` in the client's tests decodes one row of five members, alternating with and without the check. Medians in ns from three
+`SpellingCost`, in the client's tests at 3261f577, decodes one row of five members, alternating with and without the check. Medians in ns from three
 runs on a busy machine, so only the ratios compare.
 
 | Class | Without | With the check | Ratio |

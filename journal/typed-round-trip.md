@@ -1,0 +1,56 @@
+# A class that does not round-trip
+
+## Problem
+
+With plain use and no error, a typed put of 0.5.0 dropped `setAdmin(false)` and a private `revoked` field, a removed team member came back
+through a getter's view, initial elements returned, and a query missed a row whose indexed getter was outdated. Twelve fixes had each inferred
+more from a class's shape, and each review found further classes. About twenty stayed open as expected failures.
+
+## What had failed
+
+| Attempt | Why it failed |
+|---|---|
+| Encode unwritten members with a wider mapper, and compare the JSON (0.5.0) | It saw nothing in builders, renamed, transient or ignored fields, or beside a member that cannot be encoded. It refused valid merges beside a random value. |
+| Skip a getter-only collection whose result is identical to another member (0.5.0) | A view is not identical to its source, and initial elements look like a copy. It buffered each object: 3.7 µs instead of 1.5, and quadratic in the depth. |
+| Exempt an indexed getter's stored result, and count or probe the elements that lack one (0.5.0) | `isExpired()` and an outdated `getDomain()` look the same. |
+| Keep a weak snapshot of each object read, and decode up to 32 times to find random values (55c914da) | 6.9 µs instead of 2.4 for a read, up to 9 s for a put, and a copied object was still missed. |
+| Decode with sentinels in place of unwritten members (4ac15281) | Setters acted on values that no row holds. Merges took 2 to 8 times as long. |
+
+All of them tried to accept a class whose meaning only its code knows.
+
+## Rule
+
+1. `ClassCheck` asks the mapper's actual serializers and deserializers which members they write and read. A getter-only collection refuses the
+   class. A member that is only read refuses its puts. An index on a member that is not both refuses its queries: `ofJson` knows no indexes, and
+   a check in each put would cost a `StoreClient` a request.
+2. Each put reads its own row, and `ValueComparison` compares the result with the caller's object by reflection. A shape proves nothing: a salting setter, a
+   masking accessor and a subclass in a field of its superclass all look ordinary.
+
+The comparison replaces the verification of merges too, and the analysis of omitted members: a put that fails it tries again with all non-null members, and then with all.
+
+| Question | Choice | Reason |
+|---|---|---|
+| `equals` or JSON instead of fields | Fields | `equals` often compares only an id, and JSON lacks exactly what is lost. `equals` remains for fields that cannot be opened. |
+| Sets and maps | Pair elements by a structural hash, then try the rest | Elements may lack `hashCode`. A plain search is quadratic. |
+| Cycles | Assume that a visited pair is equal, and undo the assumptions of a failed trial | A stack of ancestors is exponential in a clique. |
+| Times | Accept another zone, and a truncated fraction of a second | Mappers do both by default or by a common setting. A tolerance of one second would accept an unstored `Instant.now()`, and equal JSON would accept the pattern `hh`. |
+| A getter's default for null | Accept only an empty collection | A `Boolean` that is null for "inherit" would be stored as false. |
+| A builder method without a getter | Accept, unless the class has an excluded field | Lombok's `@Singular` generates one, and the comparison sees every other effect. |
+| `""` or `[]` under `NON_EMPTY` | Store it | It read back as null, which may mean "no restriction". |
+| A class that cannot be decoded | Refuse the put | One such row fails every query of its table that returns it. |
+
+## Attempts to break it
+
+A model tried 50 further classes under both Jackson versions. These defects were found and fixed, and are in `RoundTripTest`:
+
+- A `transient boolean isActive` behind `isActive()` and `setActive` was skipped, so an omitted `false` read back as true. If a class has an excluded field, the getters of its stored members are compared too.
+- The fields of an application's own `AbstractList` were skipped.
+- An unwrapped record component under Jackson 3, and a `@JsonBackReference`, counted as unwritten members.
+
+The comparison also refused a class in our own `QueryConversionTest`, which wrote epoch milliseconds and read them as seconds.
+
+A put still loses what the application declares unstored, and the comparator of a sorted set or map. Refusing a comparator would refuse every `TreeSet` that only orders its elements.
+
+## Tests
+
+`RoundTripTest`, `UnstoredIndexTest`, and `TypedQueryTest` for a running cluster.
