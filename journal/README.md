@@ -28,6 +28,8 @@ the performance targets, which are [under Measurements](#measurements).
 - [revert-needs-review](revert-needs-review.md): The store cannot know which change grants, so a revert restores only the rows of a plan or named keys.
 - [history](history.md): Batches carry each commit's origin; history and revert work from a continuous backup.
 - [backup-faults](backup-faults.md): A backup trusts no single wall clock, outlasts lost files and a full disk, and records the revoked identities.
+- [backup-run-ids](backup-run-ids.md): Each run of a backup has its own file names, and a directory with two backups is refused.
+- [backup-live-times](backup-live-times.md): `--time` uses only the times of commits that the backup received live.
 
 ## Engine and indexes
 
@@ -147,7 +149,6 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-admin-calls-sent-once](bug-admin-calls-sent-once.md): `vouch` and `verify` failed when a connection closed, and a repeated `member replace` failed after it had taken effect.
 - [bug-array-product-stalls-leader](bug-array-product-stalls-leader.md): Small rows with several indexed arrays stalled the consensus thread and caused repeated leader changes.
 - [bug-async-transaction-yields](bug-async-transaction-yields.md): `transactAsync` on a mirror blocked its caller for up to a second while the event loop was starved.
-- [bug-backup-clock-selects-wrong-time](bug-backup-clock-selects-wrong-time.md): `--time` selected a wrong revision if only the backup host's clock was wrong.
 - [bug-backup-exit-code](bug-backup-exit-code.md): `backup --continuous` exited with 143 after SIGTERM, whether or not its last revision could be restored.
 - [bug-backup-file-with-outdated-revocations](bug-backup-file-with-outdated-revocations.md): `backup FILE` could pair a snapshot with an older list of revoked identities.
 - [bug-backup-of-lost-history](bug-backup-of-lost-history.md): After a `vouch` that lost commits, `revert` undid a revocation and a continuous backup continued the lost history.
@@ -249,14 +250,12 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-intermediate-expiry](bug-intermediate-expiry.md): Connections and resumed TLS sessions outlived an expired intermediate certificate.
 - [bug-interrupted-piped-import](bug-interrupted-piped-import.md): An interrupted piped import reported success and saved its truncated last cell.
 - [bug-interrupted-restore-leaves-snapshot](bug-interrupted-restore-leaves-snapshot.md): An interrupted `restore DIR` left its snapshot in the temporary directory.
-- [bug-killed-backup-leaves-file](bug-killed-backup-leaves-file.md): Open: a killed continuous backup can leave a file that never expires.
 - [bug-killed-import-writes-after-deletion](bug-killed-import-writes-after-deletion.md): A killed import wrote grants after their prefix deletion and its barrier had succeeded.
 - [bug-killed-restore](bug-killed-restore.md): A killed `restore` could not be repeated, and a node started on its directory without the data.
 - [bug-large-entry-elections](bug-large-entry-elections.md): Open: a large entry causes elections if it takes longer than the election timeout to reach a majority.
 - [bug-late-admin-requests](bug-late-admin-requests.md): A delayed `identity reinstate` undid a later revocation, and a vouch outlasted the command that sent it.
 - [bug-late-decode-failure-gives-no-reload](bug-late-decode-failure-gives-no-reload.md): A listener got no `onReload` if `getChanges` failed after `onCommit` had returned.
 - [bug-late-etcd-write](bug-late-etcd-write.md): An etcd write could commit after its timeout, and undo a delete that followed that timeout.
-- [bug-late-mount-destroys-backup](bug-late-mount-destroys-backup.md): A continuous backup that started before its volume was mounted destroyed the backup on that volume.
 - [bug-late-mount-resets-retention](bug-late-mount-resets-retention.md): A continuous backup whose volume was mounted during its start replaced the remembered retention with 7 days, and deleted older history.
 - [bug-late-write-of-busy-connection](bug-late-write-of-busy-connection.md): An etcd write of a client that keeps writing committed after its timeout and undid a later delete.
 - [bug-leader-with-hanging-read](bug-leader-with-hanging-read.md): A leader whose disk hung kept leading while a follower needed entries from that disk, and all commits stopped.
@@ -329,7 +328,6 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-silent-links-delay-peer-revocation](bug-silent-links-delay-peer-revocation.md): Open: a mirror behind silent links sends snapshot chunks to a revoked identity for about 8 s.
 - [bug-simulation-depends-on-cores](bug-simulation-depends-on-cores.md): A simulation seed's events depended on the number of cores, and seed 4301448 failed on six.
 - [bug-skipped-minimum-revision](bug-skipped-minimum-revision.md): Not reproduced: `readAtLeast` for the revision after the last one before a lossless `vouch` makes the process refuse other calls.
-- [bug-slow-clock-during-backup-outage](bug-slow-clock-during-backup-outage.md): `--time` selected a later state if the leader's clock was slow while the backup was stopped.
 - [bug-stack-overflow-pins-memory](bug-stack-overflow-pins-memory.md): A `StackOverflowError` in a read callback left a mirror with unbounded memory, an endless reload and a `close()` that hung.
 - [bug-stale-transaction-results](bug-stale-transaction-results.md): On a lagging mirror, `getRevision()` in a writing body, an exception of `beforeCommit` and an `UnavailableException` of the body were stale.
 - [bug-status-page-on-starting-node](bug-status-page-on-starting-node.md): A node that had not joined yet showed the status of the whole cluster to a revoked identity.
@@ -352,7 +350,6 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-tutorial-revocation-at-quota](bug-tutorial-revocation-at-quota.md): The tutorial's `revokeUser` failed at a quota.
 - [bug-two-common-names](bug-two-common-names.md): A certificate with the subject `CN=alice,CN=Users,...` got the name `Users`, so revoking `alice` had no effect.
 - [bug-uncommitted-id-expires-early](bug-uncommitted-id-expires-early.md): Open: an uncommitted id can resolve to `OUTCOME_EXPIRED` although its history is retained, if its session is older than the log.
-- [bug-unreadable-catalog-displaces-backup](bug-unreadable-catalog-displaces-backup.md): An unreadable earlier catalog made a running backup move its current one away.
 - [bug-untrue-command-results](bug-untrue-command-results.md): Some commands printed untrue messages or exit codes.
 - [bug-upgrade-reinstates-identity](bug-upgrade-reinstates-identity.md): The upgrade reinstated a revoked certificate that has several common names.
 - [bug-verify-through-alias](bug-verify-through-alias.md): `verify` succeeded for an unreachable member whose endpoint led to another node.

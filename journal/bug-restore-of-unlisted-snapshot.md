@@ -13,6 +13,6 @@ A model checking the backup's fixes found it, also in 0.4.0.
 | Of another cluster, also under a listed name | The file's own rows |
 | Any other of the same cluster | `PRECONDITION_FAILED`. Restoring it alone would drop the catalog's later revocations and skipped revisions. |
 
-**Cost.** A snapshot that [a killed run left](bug-killed-backup-leaves-file.md) is refused too. `restore DIR --revision` selects its state.
+**Cost.** A snapshot that [a killed run left](backup-run-ids.md) is refused too. `restore DIR --revision` selects its state.
 
 **Tests.** `ContinuousBackupTest.unlistedSnapshotBesideACatalogRestoresItsOwnRows`, `unlistedSnapshotOfTheSameClusterIsRefused` and `catalogSubstitutesOnlyForAListedSnapshot`.

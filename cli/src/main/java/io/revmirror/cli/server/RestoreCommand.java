@@ -8,8 +8,8 @@ import io.revmirror.cli.command.ShutdownDelay;
 import io.revmirror.cli.history.StateOptions;
 import io.revmirror.client.history.ArchivedState;
 import io.revmirror.client.history.BackupArchive;
+import io.revmirror.client.internal.history.BackupDirectory;
 import io.revmirror.client.internal.history.Catalog;
-import io.revmirror.client.internal.history.CatalogFile;
 import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.engine.disk.Disk;
 import io.revmirror.engine.disk.LocalDisk;
@@ -34,7 +34,6 @@ import java.security.cert.CertificateException;
 import java.util.List;
 import java.util.UUID;
 import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -49,7 +48,6 @@ import picocli.CommandLine.Parameters;
       "Run it on each founding node with the same file and revision: on the first without --cluster-id, on the others with the id that it printed."
     })
 public final class RestoreCommand extends NodeCommand {
-  private static final Pattern ARCHIVED_SNAPSHOT_NAME = Pattern.compile("([0-9]{19})\\.snapshot");
   private static final int MAX_DELETE_ATTEMPTS = 5;
 
   record Result(
@@ -91,8 +89,10 @@ public final class RestoreCommand extends NodeCommand {
     }
     stateOptions.requireUnset();
     Path directory = requireNonNull(backupPath.toAbsolutePath().getParent());
-    Matcher name = ARCHIVED_SNAPSHOT_NAME.matcher(String.valueOf(backupPath.getFileName()));
-    if (name.matches() && isListedSnapshot(directory, name.group(1))) {
+    Matcher name = BackupDirectory.DATA_FILE_NAME.matcher(String.valueOf(backupPath.getFileName()));
+    if (name.matches()
+        && name.group(2).equals("snapshot")
+        && isListedSnapshot(directory, name.group(1))) {
       requireClockAfterArchive(directory);
       // The catalog has the revocations that followed the snapshot.
       try (ArchivedState state =
@@ -111,10 +111,10 @@ public final class RestoreCommand extends NodeCommand {
    */
   private boolean isListedSnapshot(Path directory, String revisionInName) throws IOException {
     Disk disk = new LocalDisk();
-    if (!CatalogFile.exists(disk, directory)) {
+    Catalog catalog = BackupDirectory.list(disk, directory).findCatalog().orElse(null);
+    if (catalog == null) {
       return false;
     }
-    Catalog catalog = CatalogFile.readCatalog(disk, directory);
     long revision = Long.parseLong(revisionInName);
     boolean isNameListed =
         catalog.snapshots().stream().anyMatch(entry -> entry.revision() == revision);

@@ -68,8 +68,7 @@ public final class BackupDriver {
                 directory,
                 clusterId,
                 _ -> BackupSchedule.DEFAULT,
-                new BackupClock(
-                    System::currentTimeMillis, System::nanoTime, _ -> true, () -> true));
+                new BackupClock(System::currentTimeMillis, System::nanoTime, () -> true));
         Engine empty = OffHeapEngine.createEmpty(1, 0);
         EngineView view = empty.openView()) {
       Path downloadPath = writer.beginDownload();

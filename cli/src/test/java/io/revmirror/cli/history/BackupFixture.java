@@ -18,6 +18,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -125,8 +127,29 @@ abstract class BackupFixture {
             .connect();
   }
 
-  void corruptFile(String fileName) throws IOException {
-    Path path = backupDirectory.resolve(fileName);
+  /** Returns the data files that start at {@code revision}, whichever run wrote them. */
+  List<Path> listFiles(long revision, String extension) throws IOException {
+    String prefix = String.format(Locale.ROOT, "%019d.", revision);
+    try (Stream<Path> paths = Files.list(backupDirectory)) {
+      return paths
+          .filter(path -> path.getFileName().toString().startsWith(prefix))
+          .filter(path -> path.toString().endsWith("." + extension))
+          .toList();
+    }
+  }
+
+  Path findFile(long revision, String extension) throws IOException {
+    List<Path> paths = listFiles(revision, extension);
+    assertThat(paths).hasSize(1);
+    return paths.getFirst();
+  }
+
+  void waitForSnapshot(long revision) {
+    await().atMost(TIMEOUT).until(() -> !listFiles(revision, "snapshot").isEmpty());
+  }
+
+  void corruptSnapshot(long revision) throws IOException {
+    Path path = findFile(revision, "snapshot");
     byte[] bytes = Files.readAllBytes(path);
     bytes[20] ^= 1;
     Files.write(path, bytes);

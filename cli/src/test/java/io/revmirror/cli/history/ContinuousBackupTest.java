@@ -10,13 +10,11 @@ import io.revmirror.cli.CommandRun;
 import io.revmirror.cli.Main;
 import io.revmirror.cli.cluster.JavaProcess;
 import io.revmirror.client.RejectedException;
-import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.history.BackupArchive;
 import io.revmirror.client.history.ContinuousBackup;
 import io.revmirror.client.history.model.BackupSchedule;
 import io.revmirror.client.history.model.HistoryGap;
-import io.revmirror.client.internal.history.CatalogFile;
-import io.revmirror.client.internal.history.ClockSurvey;
+import io.revmirror.client.internal.history.BackupDirectory;
 import io.revmirror.engine.disk.LocalDisk;
 import io.revmirror.protocol.cluster.RevokedIdentities;
 import io.revmirror.server.embedded.EmbeddedCluster;
@@ -29,7 +27,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,6 +45,9 @@ class ContinuousBackupTest extends BackupFixture {
     waitUntilSaved();
     runCommand("compact").waitForJson(0);
     backup.close();
+    String exportAtTime =
+        "export --time=" + runOnBackup("history p/1").waitForJson(0).at("/changes/0/time").asText();
+    assertThat(runOnBackup(exportAtTime).waitForOutput()).isEqualTo(expectedExport);
     commitWrites("", "p/10={}");
     commitWrites("", "p/1");
     startBackup(BackupSchedule.DEFAULT);
@@ -70,8 +70,7 @@ class ContinuousBackupTest extends BackupFixture {
         .containsExactly("1", "2");
     assertThat(runOnBackup("export --revision=" + grantRevision).waitForOutput())
         .isEqualTo(expectedExport);
-    assertThat(runOnBackup("export --time=" + changes.get(0).get("time").asText()).waitForOutput())
-        .isEqualTo(expectedExport);
+    assertThat(getErrorCode(runOnBackup(exportAtTime))).isEqualTo("PRECONDITION_FAILED");
     assertThat(getErrorCode(runOnBackup("export --revision=99"))).isEqualTo("FUTURE_REVISION");
     assertThat(getErrorCode(runOnBackup("export --time=2001-01-01T00:00+02:00")))
         .isEqualTo("COMPACTED");
@@ -104,7 +103,7 @@ class ContinuousBackupTest extends BackupFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"file", "backup --revision=2", "backup/0000000000000000001.snapshot"})
+  @ValueSource(strings = {"file", "backup --revision=2", "snapshot"})
   void restoreKeepsTheRevokedIdentities(String source) throws IOException {
     commitWrites("", "a=1");
     runCommand("identity revoke reinstated-job").waitForJson(0);
@@ -120,7 +119,8 @@ class ContinuousBackupTest extends BackupFixture {
 
     Path restored = directory.resolve("restored");
     runCommand(
-            "restore --node-id=1 --members=1=127.0.0.1:7400 " + directory + "/" + source,
+            "restore --node-id=1 --members=1=127.0.0.1:7400 "
+                + (source.equals("snapshot") ? findFile(1, source) : directory + "/" + source),
             "--data-dir",
             restored.resolve("node-1/data"),
             "--marker-dir",
@@ -137,6 +137,8 @@ class ContinuousBackupTest extends BackupFixture {
   void recoversFromLostFilesAndReportsTheGap(String glob) throws IOException {
     commitWrites("", "a=1");
     waitUntilSaved();
+    backup.close(); // A run writes its own last segment again.
+    startBackup(BackupSchedule.DEFAULT);
     Path trash = directory.resolve("trash");
     if (glob.equals("*")) {
       Files.move(backupDirectory, trash);
@@ -198,22 +200,22 @@ class ContinuousBackupTest extends BackupFixture {
     backup.close();
     startBackup(new BackupSchedule(Duration.ofSeconds(1), Duration.ofDays(1)));
     commitWrites("", "a=listed");
-    await().atMost(TIMEOUT).until(() -> Files.exists(getSnapshotPath(2)));
+    waitForSnapshot(2);
     backup.close();
     startBackup(BackupSchedule.DEFAULT);
     commitWrites("", "a=later");
     waitUntilSaved();
     backup.close();
-    Files.writeString(getSnapshotPath(2), "damaged");
+    Files.writeString(findFile(2, "snapshot"), "damaged");
 
     runRestore(getSnapshotPath(3)).waitForJson(1);
-    assertThat(restoreAndExport(getSnapshotPath(2))).contains("listed");
+    assertThat(restoreAndExport(findFile(2, "snapshot"))).contains("listed");
   }
 
   @Test
   void stoppingWithoutARestorableStateIsAnError() throws IOException {
     cluster.close();
-    Files.delete(backupDirectory.resolve("0000000000000000001.snapshot"));
+    Files.delete(findFile(1, "snapshot"));
     backup.close();
     assertThat(backup.getCompletion().exceptionNow()).hasMessageContaining("cannot be restored");
 
@@ -226,7 +228,7 @@ class ContinuousBackupTest extends BackupFixture {
   @Test
   void stoppingWithADamagedSnapshotIsAnError() throws IOException {
     cluster.close();
-    corruptFile("0000000000000000001.snapshot");
+    corruptSnapshot(1);
     backup.close();
     assertThat(backup.getCompletion()).isCompletedExceptionally();
 
@@ -253,19 +255,11 @@ class ContinuousBackupTest extends BackupFixture {
       waitUntilSaved();
       assertThat(
               requireNonNull(
-                      CatalogFile.readCatalog(new LocalDisk(), backupDirectory).revocations())
+                      BackupDirectory.list(new LocalDisk(), backupDirectory)
+                          .readCatalog()
+                          .revocations())
                   .names())
           .contains("job" + index);
-    }
-  }
-
-  @Test
-  void clockSurveyNeedsTheClockOfEveryMember() throws IOException {
-    try (EmbeddedCluster members = EmbeddedCluster.start(directory.resolve("members"), 3);
-        AdminClient admin = AdminClient.create(members.getEndpoints(), null, null)) {
-      await().atMost(TIMEOUT).until(() -> new ClockSurvey(admin).verifyClocks(1));
-      members.stopNode(3);
-      assertThat(new ClockSurvey(admin).verifyClocks(1)).isFalse();
     }
   }
 
@@ -279,7 +273,7 @@ class ContinuousBackupTest extends BackupFixture {
       waitUntilStarted(process);
       if (expectedCode == 1) {
         cluster.stopNode(1);
-        corruptFile("0000000000000000001.snapshot");
+        corruptSnapshot(1);
       }
       process.toHandle().destroy();
       assertThat(process.waitFor()).isEqualTo(expectedCode);
@@ -342,9 +336,7 @@ class ContinuousBackupTest extends BackupFixture {
     }
     assertThat(runOnBackup("history a --to-revision=2").waitForJson(0).findValuesAsText("value"))
         .containsExactly("2");
-    await()
-        .atMost(TIMEOUT)
-        .until(() -> Files.exists(backupDirectory.resolve("0000000000000000005.snapshot")));
+    waitForSnapshot(5);
     applyWholePlan("revert --from-revision=5 --to-revision=5").waitForJson(0);
     assertThat(readRows()).isEqualTo(Map.of("a", "4"));
     assertThat(ContinuousBackup.readSchedule(backupDirectory)).isEqualTo(schedule);
@@ -379,8 +371,9 @@ class ContinuousBackupTest extends BackupFixture {
     assertThat(ContinuousBackup.readSchedule(backupDirectory)).isEqualTo(schedule);
   }
 
-  private Path getSnapshotPath(int revision) {
-    return backupDirectory.resolve(String.format(Locale.ROOT, "%019d.snapshot", revision));
+  private Path getSnapshotPath(int revision) throws IOException {
+    String listedName = findFile(1, "snapshot").getFileName().toString();
+    return backupDirectory.resolve(listedName.replaceFirst("1[.]", revision + "."));
   }
 
   private Path writeSnapshot(int revisionInName) throws IOException {
@@ -430,6 +423,8 @@ class ContinuousBackupTest extends BackupFixture {
         .until(
             () ->
                 expected.equals(
-                    CatalogFile.readCatalog(new LocalDisk(), backupDirectory).revocations()));
+                    BackupDirectory.list(new LocalDisk(), backupDirectory)
+                        .readCatalog()
+                        .revocations()));
   }
 }

@@ -36,7 +36,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
@@ -311,9 +310,7 @@ class RevertTest extends BackupFixture {
     commitWrites("", "other=1");
     waitUntilSaved();
     backup.close();
-    try (FileChannel segment =
-        FileChannel.open(
-            backupDirectory.resolve("0000000000000000003.segment"), StandardOpenOption.WRITE)) {
+    try (FileChannel segment = FileChannel.open(findFile(3, "segment"), StandardOpenOption.WRITE)) {
       segment.truncate(segment.size() - 1);
     }
     runCommand("compact").waitForJson(0);
@@ -328,7 +325,7 @@ class RevertTest extends BackupFixture {
     saveSnapshot();
     commitWrites("job", "a=wrong");
     waitUntilSaved();
-    corruptFile("0000000000000000002.snapshot");
+    corruptSnapshot(2);
 
     applyWholePlan("revert --from-revision=3 --to-revision=3").waitForJson(0);
     assertThat(readRows()).isEqualTo(Map.of("a", "old"));
@@ -336,13 +333,9 @@ class RevertTest extends BackupFixture {
 
   /** The offset 20 is in the first chunk of a snapshot. */
   @ParameterizedTest
-  @CsvSource({
-    "0000000000000000002.snapshot, -1",
-    "0000000000000000002.snapshot, 20",
-    "0000000000000000003.segment, -1"
-  })
-  void unreadableFileCostsOnlyTheRevisionsThatNeedIt(String fileName, long failingOffset)
-      throws IOException {
+  @CsvSource({"2, snapshot, -1", "2, snapshot, 20", "3, segment, -1"})
+  void unreadableFileCostsOnlyTheRevisionsThatNeedIt(
+      long revision, String extension, long failingOffset) throws IOException {
     commitWrites("", "a=old");
     saveSnapshot();
     commitWrites("job", "a=wrong");
@@ -350,6 +343,7 @@ class RevertTest extends BackupFixture {
     commitWrites("", "other=1");
     waitUntilSaved();
     backup.close();
+    String fileName = findFile(revision, extension).getFileName().toString();
     ArchiveReader archive =
         ArchiveReader.open(createFailingDisk(fileName, failingOffset), backupDirectory);
 
@@ -495,11 +489,10 @@ class RevertTest extends BackupFixture {
 
   /** Makes the backup save a snapshot of the current revision, which also starts a segment. */
   private void saveSnapshot() throws IOException {
-    Path snapshot =
-        backupDirectory.resolve(String.format(Locale.ROOT, "%019d.snapshot", waitUntilSaved()));
+    long revision = waitUntilSaved();
     backup.close();
     startBackup(new BackupSchedule(Duration.ofSeconds(1), Duration.ofDays(1)));
-    await().atMost(TIMEOUT).until(() -> Files.exists(snapshot));
+    waitForSnapshot(revision);
     backup.close();
     startBackup(BackupSchedule.DEFAULT);
   }

@@ -21,9 +21,6 @@ public interface Disk {
   /** Returns whether a file or directory exists at {@code path}. */
   boolean exists(Path path) throws IOException;
 
-  /** Returns a value that changes if another directory takes the place of {@code directory}. */
-  Object getDirectoryKey(Path directory) throws IOException;
-
   /**
    * Returns a value that a file keeps across renames and reboots while nothing writes it, and that
    * a copy of it lacks, unless the whole device is copied.

@@ -10,13 +10,11 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The operating system's file system. New files are accessible to their owner only. */
@@ -38,12 +36,6 @@ public final class LocalDisk implements Disk {
   public boolean exists(Path path) {
     // Files.exists is also false on an I/O or permission error, which must not pass for absence.
     return !Files.notExists(path);
-  }
-
-  @Override
-  public Object getDirectoryKey(Path directory) throws IOException {
-    return Optional.ofNullable(
-        Files.readAttributes(directory, BasicFileAttributes.class).fileKey());
   }
 
   /** Device numbers change between boots, and inode numbers alone are reused. */

@@ -178,11 +178,6 @@ public final class SimulatedDisk implements Disk {
     return files.containsKey(path) || directories.contains(path);
   }
 
-  @Override
-  public Object getDirectoryKey(Path directory) {
-    return directory;
-  }
-
   /** An {@link Image} is a copy of the whole device. */
   @Override
   public String getFileId(Path file) {

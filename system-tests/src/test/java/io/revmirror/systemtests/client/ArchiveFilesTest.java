@@ -11,11 +11,11 @@ import io.revmirror.client.history.BackupArchive;
 import io.revmirror.client.history.model.BackupSchedule;
 import io.revmirror.client.history.model.ChangeSelection;
 import io.revmirror.client.history.model.HistoryGap;
+import io.revmirror.client.history.model.KeyChange;
 import io.revmirror.client.internal.history.ArchiveReader;
 import io.revmirror.client.internal.history.ArchiveWriter;
 import io.revmirror.client.internal.history.BackupClock;
 import io.revmirror.client.internal.history.BatchStream;
-import io.revmirror.client.internal.history.Catalog;
 import io.revmirror.client.internal.history.SnapshotEntry;
 import io.revmirror.client.internal.history.TimeBounds;
 import io.revmirror.engine.Engine;
@@ -34,7 +34,6 @@ import io.revmirror.engine.disk.SnapshotFileWriter;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.engine.store.OffHeapEngine;
-import io.revmirror.protocol.cluster.RevokedIdentities;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -51,7 +50,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongUnaryOperator;
-import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.ThrowingConsumer;
@@ -73,7 +71,6 @@ class ArchiveFilesTest {
 
   private long elapsedMillis;
   private long localSkewMillis;
-  private boolean haveMemberClocksAgreed = true;
   private LongUnaryOperator leaderSkewMillisByRevision = _ -> 0;
   private LongUnaryOperator localSkewMillisByRevision = _ -> 0;
 
@@ -129,13 +126,13 @@ class ArchiveFilesTest {
   @Test
   void catalogIsReadFromItsIntactCopy() throws IOException {
     SimulatedDisk disk = createBackup();
-    Path catalog = DIRECTORY.resolve("catalog");
+    Path catalog = findFile(disk, "catalog");
     int fileBytes = requireNonNull(disk.copyImage().files().get(catalog)).length;
     SimulatedDisk.Image intact = disk.copyImage();
     for (int position = 0; position < fileBytes; position++) {
       disk.corruptByte(catalog, position);
       assertThat(loadValue(disk, 13)).isEqualTo(13);
-      disk.corruptByte(DIRECTORY.resolve("catalog.copy"), position);
+      disk.corruptByte(findFile(disk, "catalog.copy"), position);
       assertDamaged(disk, catalog, intact);
     }
   }
@@ -151,11 +148,13 @@ class ArchiveFilesTest {
   void lostFileCostsOnlyTheStatesThatNeedIt(String name, long firstLost, long lastLost)
       throws IOException {
     SimulatedDisk disk = createBackup();
-    disk.delete(DIRECTORY.resolve(name));
+    Path path = findFile(disk, name);
+    disk.delete(path);
     for (long revision = 1; revision <= 13; revision++) {
       long loadedRevision = revision;
       if (revision >= firstLost && revision <= lastLost) {
-        assertThatThrownBy(() -> loadValue(disk, loadedRevision)).hasMessageContaining(name);
+        assertThatThrownBy(() -> loadValue(disk, loadedRevision))
+            .hasMessageContaining(path.toString());
       } else if (revision > 1) {
         assertThat(loadValue(disk, revision)).isEqualTo(revision);
       }
@@ -171,12 +170,13 @@ class ArchiveFilesTest {
   @Test
   void damageWithinAFileCostsOnlyTheStatesThatNeedIt() throws IOException {
     SimulatedDisk disk = createBackup();
-    disk.corruptByte(DIRECTORY.resolve("0000000000000000007.snapshot"), 10);
-    try (DiskFile file = disk.openForWriting(DIRECTORY.resolve("0000000000000000007.segment"))) {
+    disk.corruptByte(findFile(disk, "0000000000000000007.snapshot"), 10);
+    try (DiskFile file = disk.openForWriting(findFile(disk, "0000000000000000007.segment"))) {
       file.truncate(file.getSize() - 1);
     }
     assertThat(loadValue(disk, 11)).isEqualTo(11);
-    assertThatThrownBy(() -> loadValue(disk, 12)).hasMessageContaining("7.segment");
+    assertThatThrownBy(() -> loadValue(disk, 12))
+        .hasMessageContaining(findFile(disk, "0000000000000000007.segment").toString());
   }
 
   @ParameterizedTest
@@ -202,6 +202,7 @@ class ArchiveFilesTest {
     }
     assertThat(disk.listNames(DIRECTORY))
         .filteredOn(name -> name.startsWith("0"))
+        .map(ArchiveFilesTest::removeRunId)
         .containsExactly("0000000000000000007.segment", "0000000000000000007.snapshot");
     assertThat(loadValue(disk, 7)).isEqualTo(7);
     assertThatThrownBy(() -> loadValue(disk, 6)).hasMessageContaining("state at revision 7");
@@ -212,12 +213,13 @@ class ArchiveFilesTest {
     SimulatedDisk disk = createBackup();
     BackupSchedule schedule = new BackupSchedule(Duration.ofSeconds(7), Duration.ofSeconds(10));
     try (ArchiveWriter writer = openWriter(disk, schedule)) {
-      disk.corruptByte(DIRECTORY.resolve("0000000000000000007.snapshot"), 10);
+      disk.corruptByte(findFile(disk, "0000000000000000007.snapshot"), 10);
       elapsedMillis = 17_000;
       writer.expireHistory();
       writer.saveCatalog();
       assertThat(loadValue(disk, 13)).isEqualTo(13);
       assertThat(writer.getSavedCatalog().lostFileNames())
+          .map(ArchiveFilesTest::removeRunId)
           .containsExactly("0000000000000000007.snapshot");
     }
   }
@@ -226,8 +228,8 @@ class ArchiveFilesTest {
   void damagedSnapshotsAreFoundAtTheStartAndCountAgainOnceRepaired() throws IOException {
     SimulatedDisk disk = createBackup();
     SimulatedDisk.Image intact = disk.copyImage();
-    Path newest = DIRECTORY.resolve("0000000000000000007.snapshot");
-    disk.corruptByte(DIRECTORY.resolve("0000000000000000001.snapshot"), 10);
+    Path newest = findFile(disk, "0000000000000000007.snapshot");
+    disk.corruptByte(findFile(disk, "0000000000000000001.snapshot"), 10);
     disk.corruptByte(newest, 10);
     try (ArchiveWriter writer = openWriter(disk)) {
       assertThat(writer.getSavedCatalog().getRestorableRevision()).isZero();
@@ -242,7 +244,7 @@ class ArchiveFilesTest {
   void lastSegmentThatIsMissingAtTheStartCountsAgainOncePutBack() throws IOException {
     SimulatedDisk disk = createBackup();
     SimulatedDisk.Image intact = disk.copyImage();
-    Path segment = DIRECTORY.resolve("0000000000000000007.segment");
+    Path segment = findFile(disk, "0000000000000000007.segment");
     disk.delete(segment);
     try (ArchiveWriter writer = openWriter(disk)) {
       restoreFile(disk, writer, segment, intact);
@@ -312,17 +314,16 @@ class ArchiveFilesTest {
     }
   }
 
-  /**
-   * The commit at second 40 arrives at second 60. Its leader's clock may be wrong before or after
-   * it too.
-   */
+  /** The commit at second 40 arrives at second 60, with a time that may be wrong by any amount. */
   @ParameterizedTest
-  @CsvSource({"-20000, 0, false", "-20000, -20000, true", "20000, 0, false"})
-  void wrongClockDuringAnOutageOfTheBackupSelectsNoRevision(
-      long skewMillis, long previousSkewMillis, boolean isCorrected) throws IOException {
-    SimulatedDisk disk = catchUpAfterOutage(skewMillis, previousSkewMillis, isCorrected);
-    assertThatThrownBy(() -> findRevisionAt(disk, 40_000 + skewMillis / 2))
-        .hasMessageContaining("does not identify a revision");
+  @CsvSource({"-20000, 0", "-20000, -20000", "0, 0", "20000, 0"})
+  void commitThatArrivedLateIdentifiesNoRevision(long skewMillis, long previousSkewMillis)
+      throws IOException {
+    SimulatedDisk disk = catchUpAfterOutage(skewMillis, previousSkewMillis);
+    for (long millis : List.of(30_000L, 40_000L, 50_000L)) {
+      assertThatThrownBy(() -> findRevisionAt(disk, millis))
+          .hasMessageContaining("does not identify a revision");
+    }
   }
 
   @Test
@@ -348,6 +349,7 @@ class ArchiveFilesTest {
       addSnapshot(disk, writer, engine);
       localSkewMillis = 0;
       elapsedMillis = 3000;
+      confirmRevision(writer, 1);
       writer.appendBatch(createBatch(1, 0));
       confirmRevision(writer, 3);
       writer.saveCatalog();
@@ -358,16 +360,18 @@ class ArchiveFilesTest {
   }
 
   @Test
-  void rightClocksIdentifyTheRevisionsOfAnOutageOfTheBackup() throws IOException {
-    SimulatedDisk disk = catchUpAfterOutage(0, 0, true);
-    assertThat(findRevisionAt(disk, 39_999)).isEqualTo(13);
-    assertThat(findRevisionAt(disk, 40_000)).isEqualTo(15);
-  }
-
-  @Test
-  void clockThatIsWrongOnlyDuringAnOutageOfTheBackupSelectsNoLaterRevision() throws IOException {
-    long revision = findRevisionAt(catchUpAfterOutage(-20_000, 0, true), 30_000);
-    ExpectedFailure.assertFails("15", () -> assertThat(revision).isEqualTo(13));
+  void liveCommitsBeforeAndAfterAnOutageOfTheBackupIdentifyRevisions() throws IOException {
+    SimulatedDisk disk = catchUpAfterOutage(0, 0);
+    leaderSkewMillisByRevision = _ -> 44_000;
+    try (ArchiveWriter writer = openWriter(disk)) {
+      confirmRevision(writer, 15);
+      elapsedMillis = 61_000;
+      writer.appendBatch(createBatch(15, writer.getHistoryHash()));
+      confirmRevision(writer, 17);
+      writer.saveCatalog();
+    }
+    assertThat(findRevisionAt(disk, 12_000)).isEqualTo(11);
+    assertThat(findRevisionAt(disk, 61_000)).isEqualTo(17);
   }
 
   @Test
@@ -400,12 +404,9 @@ class ArchiveFilesTest {
 
   /** Revision 2 puts the only row, and revision 3 deletes it. */
   @Test
-  void readsAndConvertsADirectoryOfVersion030(@TempDir Path directory) throws IOException {
+  void readsAndContinuesADirectoryOfVersion030(@TempDir Path directory) throws IOException {
     Disk disk = new LocalDisk();
-    Path fixture = Path.of("src/test/resources/continuous-backup-0.3.0");
-    for (String name : disk.listNames(fixture)) {
-      Files.copy(fixture.resolve(name), directory.resolve(name));
-    }
+    writeFiles(directory, readFixture("0.3.0"));
     BackupArchive original = BackupArchive.open(directory);
     BackupSchedule schedule = new BackupSchedule(Duration.ofSeconds(2), Duration.ofSeconds(2));
     Instant time = Instant.parse("2027-01-08T17:49:25Z");
@@ -416,7 +417,7 @@ class ArchiveFilesTest {
             directory,
             original.getClusterId(),
             _ -> schedule,
-            new BackupClock(() -> 0, () -> 0, _ -> true, () -> true))) {
+            new BackupClock(() -> 0, () -> 0, () -> true))) {
       writer.expireHistory();
       writer.saveCatalog();
     }
@@ -460,151 +461,156 @@ class ArchiveFilesTest {
                 assertThat(directory.resolve(path.getFileName())).hasBinaryContent(bytes));
   }
 
-  @Test
-  void catalogOfAnotherBackupInTheSameDirectoryIsNotReplaced(@TempDir Path parent)
-      throws IOException {
-    Disk disk = new LocalDisk();
-    Path other = parent.resolve("other");
-    try (ArchiveWriter writer = openWriter(disk, other, BackupSchedule.DEFAULT);
-        Engine engine = OffHeapEngine.createEmpty(1, 0)) {
-      addSnapshot(disk, writer, engine);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void laterCopyOfTheSameBackupStopsTheRunAndLosesNoFile(boolean hasGap) throws IOException {
+    SimulatedDisk disk = createBackup();
+    SimulatedDisk later = new SimulatedDisk(1);
+    later.restoreImage(disk.copyImage());
+    appendBatchInNewRun(later);
+    try (ArchiveWriter writer = openWriter(disk)) {
+      if (hasGap) {
+        try (Engine engine = OffHeapEngine.createEmpty(100, 0)) {
+          addSnapshot(disk, writer, engine);
+        }
+      }
       writer.saveCatalog();
-    }
-    Path directory = parent.resolve("backup");
-    writeFiles(directory, createBackup().copyImage());
-    try (ArchiveWriter writer = openWriter(disk, directory, BackupSchedule.DEFAULT)) {
-      Files.write(directory.resolve("catalog"), Files.readAllBytes(other.resolve("catalog")));
+      replaceFiles(disk, later.copyImage());
       assertThatThrownBy(writer::saveCatalog).hasMessageContaining("another backup");
     }
-    assertThat(directory.resolve("catalog")).hasSameBinaryContentAs(other.resolve("catalog"));
-
-    openWriter(disk, directory, BackupSchedule.DEFAULT).close();
-    String displacedName =
-        disk.listNames(directory).stream()
-            .filter(name -> name.startsWith("displaced-"))
-            .findAny()
-            .orElseThrow();
-    try (ArchivedState state = BackupArchive.open(directory.resolve(displacedName)).loadState(13)) {
-      assertThat(state.countRows(new byte[0])).isEqualTo(1);
+    assertThat(disk.copyImage().files()).containsAllEntriesOf(later.copyImage().files());
+    if (hasGap) {
+      assertThatThrownBy(() -> loadValue(disk, 15)).hasMessageContaining("two backups");
+    } else {
+      assertThat(loadValue(disk, 15)).isEqualTo(15);
     }
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void laterCatalogOfTheSameBackupIsNotReplaced(boolean hasGap) throws IOException {
-    SimulatedDisk later = createBackup();
-    try (ArchiveWriter writer = openWriter(later)) {
-      writer.appendBatch(createBatch(13, writer.getHistoryHash()));
-      writer.saveCatalog();
-    }
-    SimulatedDisk disk = createBackup();
-    try (ArchiveWriter writer = openWriter(disk)) {
-      if (hasGap) {
-        try (Engine engine = OffHeapEngine.createEmpty(100, 0)) {
-          addSnapshot(disk, writer, engine);
-          writer.saveCatalog();
-        }
-      }
-      assertThatThrownBy(
-              () -> restoreFile(disk, writer, DIRECTORY.resolve("catalog"), later.copyImage()))
-          .hasMessageContaining("another backup");
-    }
-    assertThat(ArchiveReader.open(disk, DIRECTORY).catalog().getLastRevision()).isEqualTo(15);
-  }
-
-  @Test
-  void earlierCatalogOfTheSameBackupIsReplaced() throws IOException {
+  void earlierCopyThatIsMovedInCostsNoRevision(boolean isOfSameRun) throws IOException {
     SimulatedDisk disk = createBackup();
     SimulatedDisk.Image earlier = disk.copyImage();
     try (ArchiveWriter writer = openWriter(disk)) {
-      writer.appendBatch(createBatch(13, writer.getHistoryHash()));
+      appendBatch(writer);
+      earlier = isOfSameRun ? disk.copyImage() : earlier;
+      appendBatch(writer);
+      replaceFiles(disk, earlier);
+      writer.checkFiles();
       writer.saveCatalog();
-      restoreFile(disk, writer, DIRECTORY.resolve("catalog"), earlier);
+      assertThat(writer.getSavedCatalog().listGaps()).isEmpty();
+      assertThat(loadValue(disk, 17)).isEqualTo(17);
+      appendBatch(writer);
     }
-    assertThat(loadValue(disk, 15)).isEqualTo(15);
+    assertThat(readValues(disk, ChangeSelection.ALL))
+        .isEqualTo(LongStream.rangeClosed(2, 19).boxed().toList());
+  }
+
+  /** The backup of 0.3.0 has a single catalog. */
+  @ParameterizedTest
+  @ValueSource(strings = {"0.3.0", "0.5.0", "current"})
+  void backupThatIsMovedInAtAnyOperationIsKeptLikeTheRunningOne(String version) throws IOException {
+    SimulatedDisk.Image other =
+        version.equals("current") ? createBackup().copyImage() : readFixture(version);
+    for (long operationCount = 0; ; operationCount++) {
+      SimulatedDisk disk = createBackupAtRevision100();
+      AtomicLong remainingCount = new AtomicLong(-1);
+      Disk interceptedDisk =
+          interceptOperations(
+              disk,
+              _ -> {
+                if (remainingCount.getAndDecrement() == 0) {
+                  replaceFiles(disk, other);
+                }
+              });
+      try (ArchiveWriter writer = openWriter(interceptedDisk)) {
+        appendBatch(writer);
+        remainingCount.set(operationCount);
+        var _ = catchThrowable(() -> appendBatch(writer));
+        if (remainingCount.get() >= 0) {
+          assertThat(operationCount).isGreaterThan(5);
+          return;
+        }
+        assertThatThrownBy(writer::saveCatalog).hasMessageContaining("another backup");
+      }
+      assertThatThrownBy(() -> openWriter(disk)).hasMessageContaining("two backups");
+      assertThatThrownBy(() -> loadValue(disk, 102)).hasMessageContaining("two backups");
+      assertThat(disk.copyImage().files()).containsAllEntriesOf(other.files());
+      for (Path path : other.files().keySet()) {
+        disk.delete(path);
+      }
+      assertThat(loadValue(disk, 102)).isEqualTo(102);
+    }
+  }
+
+  /** The catalog ends at revision 4, and {@code earlier-catalog} at revision 2. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void continuesADirectoryOfVersion050WithoutChangingItsFiles(
+      boolean isDisplaced, @TempDir Path directory) throws IOException {
+    writeFiles(directory, readFixture("0.5.0"));
+    if (isDisplaced) {
+      Path subdirectory = Files.createDirectory(directory.resolve("displaced-1"));
+      Files.move(directory.resolve("catalog"), subdirectory.resolve("catalog"));
+      Files.move(directory.resolve("earlier-catalog"), directory.resolve("catalog"));
+    }
+    byte[] catalogBytes = Files.readAllBytes(directory.resolve("catalog"));
+    Disk disk = new LocalDisk();
+    UUID clusterId = BackupArchive.open(directory).getClusterId();
+    for (int runIndex = 0; runIndex < 3; runIndex++) {
+      try (ArchiveWriter writer =
+          ArchiveWriter.open(disk, directory, clusterId, schedule -> schedule, createClock())) {
+        appendBatch(writer);
+      }
+    }
+
+    assertThat(BackupArchive.open(directory).findHistory(KEY, ChangeSelection.ALL))
+        .map(KeyChange::revision)
+        .isEqualTo(LongStream.rangeClosed(2, 10).boxed().toList());
+    assertThat(directory.resolve("catalog")).hasBinaryContent(catalogBytes);
+    assertThat(directory.resolve("0000000000000000001.segment"))
+        .hasSameBinaryContentAs(
+            Path.of("src/test/resources/continuous-backup-0.5.0/0000000000000000001.segment"));
   }
 
   @Test
-  void backupThatIsMovedInAtAnyOperationIsContinued() throws IOException {
-    assertThat(moveBackupAtEachOperation(createBackup().copyImage())).containsOnly(13L);
-  }
-
-  @Test
-  void backupWithOneCatalogThatIsMovedInAtAnyOperationIsContinued() throws IOException {
-    SimulatedDisk source = createBackup();
-    source.delete(DIRECTORY.resolve("catalog.copy"));
-    List<Long> revisions = moveBackupAtEachOperation(source.copyImage());
-    ExpectedFailure.assertFails("102", () -> assertThat(revisions).containsOnly(13L));
+  void keepsTheCatalogsOfTwoRuns() throws IOException {
+    SimulatedDisk disk = createBackup();
+    for (int runIndex = 0; runIndex < 5; runIndex++) {
+      appendBatchInNewRun(disk);
+    }
+    assertThat(listCatalogs(disk)).hasSize(4);
+    assertThat(loadValue(disk, 23)).isEqualTo(23);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"catalog", "catalog.copy", "catalog catalog.copy"})
-  void unreadableEarlierCatalogCostsNoSavedRevision(String names, @TempDir Path root)
-      throws IOException {
-    SimulatedDisk.Image earlier = createBackup().copyImage();
-    Disk disk = createLocalDisk(root, earlier);
-    for (long revision = 15; revision <= 19; revision += 2) {
-      saveBatchAndInsertUnreadableFiles(disk, earlier, names.split(" "));
-
-      assertThat(ArchiveReader.open(disk, DIRECTORY).catalog().getLastRevision())
-          .isEqualTo(revision);
-      assertThat(loadValue(disk, revision)).isEqualTo(revision);
+  @ValueSource(booleans = {false, true})
+  void earlierCatalogDoesNotSubstituteForALostOne(boolean isDeleted) throws IOException {
+    SimulatedDisk disk = createBackup();
+    appendBatchInNewRun(disk);
+    for (Path path : listCatalogs(disk).subList(2, 4)) {
+      if (isDeleted) {
+        disk.delete(path);
+      } else {
+        disk.corruptByte(path, 20);
+      }
     }
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"catalog", "catalog catalog.copy"})
-  void unreadableCatalogOfExpiredFilesCostsNoSavedRevision(String names, @TempDir Path root)
-      throws IOException {
-    SimulatedDisk.Image earlier = createBackup().copyImage();
-    Disk disk = createLocalDisk(root, earlier);
-    try (ArchiveWriter writer = openWriter(disk);
-        Engine engine = OffHeapEngine.createEmpty(100, 0)) {
-      addSnapshot(disk, writer, engine);
-      writer.saveCatalog();
-      elapsedMillis += BackupSchedule.DEFAULT.retention().toMillis();
-      writer.expireHistory();
-      writer.saveCatalog();
-    }
-    saveBatchAndInsertUnreadableFiles(disk, earlier, names.split(" "));
-    assertThat(loadValue(disk, 102)).isEqualTo(102);
-    try (ArchiveWriter writer = openWriter(disk)) {
-      writer.appendBatch(createBatch(102, writer.getHistoryHash()));
-      writer.saveCatalog();
-    }
-    assertThat(loadValue(disk, 104)).isEqualTo(104);
+    assertThatThrownBy(() -> ArchiveReader.open(disk, DIRECTORY))
+        .hasMessageContainingAll("is damaged", "catalog.");
   }
 
   @Test
-  void displacedCatalogHidesNoLaterRevocationOrExpiry(@TempDir Path root) throws IOException {
-    SimulatedDisk.Image earlier = createBackup().copyImage();
-    Disk disk = createLocalDisk(root, earlier);
-    saveBatchAndInsertUnreadableFiles(disk, earlier, "catalog");
-    RevokedIdentities revocations = new RevokedIdentities(List.of("job"));
-    BackupSchedule schedule = new BackupSchedule(Duration.ofSeconds(1), Duration.ofSeconds(1));
-    try (ArchiveWriter writer = openWriter(disk, schedule)) {
-      writer.recordRevocations(revocations);
-      writer.expireHistory();
-      writer.saveCatalog();
+  void unreadableEarlierCatalogCostsNoSavedRevision() throws IOException {
+    SimulatedDisk disk = createBackup();
+    List<Path> earlierCatalogs = listCatalogs(disk);
+    List<Path> deniedPaths = new ArrayList<>();
+    Disk restrictedDisk = denyReads(disk, deniedPaths);
+    try (ArchiveWriter writer = openWriter(restrictedDisk)) {
+      deniedPaths.addAll(earlierCatalogs);
+      appendBatch(writer);
     }
-    Catalog catalog = ArchiveReader.open(disk, DIRECTORY).catalog();
-    assertThat(catalog.revocations()).isEqualTo(revocations);
-    assertThat(catalog.getFirstRevision()).isEqualTo(7);
-    assertThat(catalog.getLastRevision()).isEqualTo(15);
-  }
-
-  @Test
-  void displacedCatalogHidesNoLaterCopyOfTheSameBackup(@TempDir Path root) throws IOException {
-    SimulatedDisk later = createBackup();
-    try (ArchiveWriter writer = openWriter(later)) {
-      writer.appendBatch(createBatch(13, writer.getHistoryHash()));
-      writer.appendBatch(createBatch(15, writer.getHistoryHash()));
-      writer.saveCatalog();
-    }
-    SimulatedDisk.Image earlier = createBackup().copyImage();
-    Disk disk = createLocalDisk(root, earlier);
-    saveBatchAndInsertUnreadableFiles(
-        disk, later.copyImage(), "catalog", "0000000000000000007.segment");
+    assertThat(loadValue(restrictedDisk, 15)).isEqualTo(15);
+    appendBatchInNewRun(restrictedDisk);
     assertThat(loadValue(disk, 17)).isEqualTo(17);
   }
 
@@ -612,26 +618,13 @@ class ArchiveFilesTest {
   void backupOfAnotherUserIsNotReplaced() throws IOException {
     SimulatedDisk disk = createBackupAtRevision100();
     List<Path> deniedPaths = new ArrayList<>();
-    Disk restrictedDisk =
-        interceptOperations(
-            disk,
-            call -> {
-              if (deniedPaths.stream()
-                  .anyMatch(path -> call.equals("openForReading[" + path + "]"))) {
-                throw new AccessDeniedException(call);
-              }
-            });
-    try (ArchiveWriter writer = openWriter(restrictedDisk)) {
-      SimulatedDisk.Image other = createBackup().copyImage();
+    SimulatedDisk.Image other = createBackup().copyImage();
+    try (ArchiveWriter writer = openWriter(denyReads(disk, deniedPaths))) {
       replaceFiles(disk, other);
       deniedPaths.addAll(other.files().keySet());
       assertThatThrownBy(writer::saveCatalog).hasMessageContaining("another backup");
-      List<Path> files = disk.listFiles();
-      assertThatThrownBy(writer::saveCatalog).hasMessageContaining("another backup");
-      assertThat(disk.listFiles()).isEqualTo(files);
     }
-    openWriter(disk).close();
-    assertThat(loadValue(disk, 13)).isEqualTo(13);
+    assertThat(disk.copyImage().files()).containsAllEntriesOf(other.files());
   }
 
   @ParameterizedTest
@@ -639,6 +632,7 @@ class ArchiveFilesTest {
       strings = {
         "catalog",
         "catalog.copy",
+        "0000000000000000002.0123456789abcdef-1-01234567.snapshot",
         "0000000000000000002.snapshot",
         "0000000000000000100.snapshot",
         "0000000000000000100.segment"
@@ -646,6 +640,7 @@ class ArchiveFilesTest {
   void unknownFileSurvivesAStartWritesAndExpiry(String name) throws IOException {
     SimulatedDisk disk = createBackup();
     byte[] content = Keys.fromString("a part of another backup");
+    appendBatchInNewRun(disk);
     replaceFile(disk, DIRECTORY.resolve(name), content);
     try (ArchiveWriter writer = openWriter(disk);
         Engine engine = OffHeapEngine.createEmpty(100, 0)) {
@@ -663,12 +658,14 @@ class ArchiveFilesTest {
   @Test
   void runThatStartsFromAnEarlierCatalogKeepsTheLaterFiles() throws IOException {
     SimulatedDisk disk = createBackup();
-    Path catalog = DIRECTORY.resolve("catalog");
-    byte[] earlierCatalog = requireNonNull(disk.copyImage().files().get(catalog));
+    Path catalog;
+    byte[] earlierCatalog;
     try (ArchiveWriter writer = openWriter(disk)) {
-      writer.appendBatch(createBatch(13, writer.getHistoryHash()));
-      writer.appendBatch(createBatch(15, writer.getHistoryHash()));
       writer.saveCatalog();
+      catalog = listCatalogs(disk).get(2);
+      earlierCatalog = requireNonNull(disk.copyImage().files().get(catalog));
+      appendBatch(writer);
+      appendBatch(writer);
     }
     SimulatedDisk.Image later = disk.copyImage();
     replaceFile(disk, catalog, earlierCatalog);
@@ -677,7 +674,8 @@ class ArchiveFilesTest {
       writer.saveCatalog();
     }
     assertThat(loadValue(disk, 15)).isEqualTo(15);
-    assertThat(disk.copyImage().files().values()).containsAll(later.files().values());
+    assertThat(disk.copyImage().files())
+        .containsAllEntriesOf(later.files().headMap(DIRECTORY.resolve("catalog")));
   }
 
   @Test
@@ -694,11 +692,10 @@ class ArchiveFilesTest {
       elapsedMillis += BackupSchedule.DEFAULT.retention().toMillis();
       writer.expireHistory();
     }
-    List<String> names = disk.listNames(DIRECTORY);
-
-    assertThat(names).doesNotContain("0000000000000000007.snapshot");
-    ExpectedFailure.assertFails(
-        "100.snapshot", () -> assertThat(names).noneMatch(name -> name.contains("100.snapshot")));
+    assertThat(disk.listNames(DIRECTORY))
+        .filteredOn(name -> name.startsWith("0"))
+        .map(ArchiveFilesTest::removeRunId)
+        .containsExactly("0000000000000000200.snapshot");
   }
 
   @Test
@@ -711,62 +708,56 @@ class ArchiveFilesTest {
     }
   }
 
-  /** Runs a backup that exits because it cannot read the files {@code names} of {@code source}. */
-  private void saveBatchAndInsertUnreadableFiles(
-      Disk disk, SimulatedDisk.Image source, String... names) throws IOException {
-    List<String> deniedCalls = new ArrayList<>();
-    Disk restrictedDisk =
-        interceptOperations(
-            disk,
-            call -> {
-              if (deniedCalls.contains(call)) {
-                throw new AccessDeniedException(call);
-              }
-            });
-    try (ArchiveWriter writer = openWriter(restrictedDisk)) {
-      elapsedMillis += 2000;
-      writer.appendBatch(createBatch(writer.getRevision(), writer.getHistoryHash()));
-      writer.saveCatalog();
-      for (String name : names) {
-        Path path = DIRECTORY.resolve(name);
-        replaceFile(disk, path, requireNonNull(source.files().get(path)));
-        deniedCalls.add("openForReading[" + path + "]");
-      }
-      assertThatThrownBy(writer::saveCatalog).hasMessageContaining("another backup");
-    }
-    assertThatThrownBy(() -> openWriter(restrictedDisk)).isInstanceOf(AccessDeniedException.class);
+  private void appendBatch(ArchiveWriter writer) throws IOException {
+    writer.appendBatch(createBatch(writer.getRevision(), writer.getHistoryHash()));
+    writer.saveCatalog();
   }
 
-  /** Asserts that every data file is kept, and returns the revisions of the next runs. */
-  private List<Long> moveBackupAtEachOperation(SimulatedDisk.Image other) throws IOException {
-    List<Long> revisions = new ArrayList<>();
-    while (true) {
-      SimulatedDisk disk = createBackupAtRevision100();
-      AtomicLong remainingCount = new AtomicLong(-1);
-      Disk interceptedDisk =
-          interceptOperations(
-              disk,
-              _ -> {
-                if (remainingCount.getAndDecrement() == 0) {
-                  replaceFiles(disk, other);
-                }
-              });
-      try (ArchiveWriter writer = openWriter(interceptedDisk)) {
-        writer.appendBatch(createBatch(100, 0));
-        remainingCount.set(revisions.size());
-        var _ = catchThrowable(writer::saveCatalog);
-        if (remainingCount.get() >= 0) {
-          return revisions;
-        }
-        var _ = catchThrowable(writer::saveCatalog);
-      }
-      try (ArchiveWriter writer = openWriter(disk)) {
-        writer.saveCatalog();
-        revisions.add(writer.getRevision());
-      }
-      assertThat(disk.copyImage().files())
-          .containsAllEntriesOf(other.files().headMap(DIRECTORY.resolve("catalog")));
+  private void appendBatchInNewRun(Disk disk) throws IOException {
+    try (ArchiveWriter writer = openWriter(disk)) {
+      appendBatch(writer);
     }
+  }
+
+  private static String removeRunId(String fileName) {
+    return fileName.replaceFirst("[.][0-9a-f]+-[0-9]+-[0-9a-f]+", "");
+  }
+
+  private static Path findFile(Disk disk, String nameWithoutRunId) throws IOException {
+    List<String> names =
+        disk.listNames(DIRECTORY).stream()
+            .filter(name -> removeRunId(name).equals(nameWithoutRunId))
+            .toList();
+    assertThat(names).hasSize(1);
+    return DIRECTORY.resolve(names.getFirst());
+  }
+
+  /** Returns both copies of each catalog, in the order of the runs. */
+  private static List<Path> listCatalogs(Disk disk) throws IOException {
+    return disk.listNames(DIRECTORY).stream()
+        .filter(name -> name.startsWith("catalog"))
+        .map(DIRECTORY::resolve)
+        .toList();
+  }
+
+  private static SimulatedDisk.Image readFixture(String version) throws IOException {
+    Path fixture = Path.of("src/test/resources/continuous-backup-" + version);
+    SimulatedDisk disk = new SimulatedDisk(1);
+    disk.createDirectories(DIRECTORY);
+    for (String name : new LocalDisk().listNames(fixture)) {
+      replaceFile(disk, DIRECTORY.resolve(name), Files.readAllBytes(fixture.resolve(name)));
+    }
+    return disk.copyImage();
+  }
+
+  private static Disk denyReads(Disk disk, List<Path> deniedPaths) {
+    return interceptOperations(
+        disk,
+        call -> {
+          if (deniedPaths.stream().anyMatch(path -> call.equals("openForReading[" + path + "]"))) {
+            throw new AccessDeniedException(call);
+          }
+        });
   }
 
   private SimulatedDisk createBackupAtRevision100() throws IOException {
@@ -781,20 +772,6 @@ class ArchiveFilesTest {
 
   /** Passes {@code method[arguments]} to {@code interceptor} before each call of {@code disk}. */
   private static Disk interceptOperations(Disk disk, ThrowingConsumer<String> interceptor) {
-    return createProxyDisk(disk, interceptor, UnaryOperator.identity());
-  }
-
-  /**
-   * Returns a disk with {@code image} below {@code root}. A simulated one lists no subdirectory.
-   */
-  private static Disk createLocalDisk(Path root, SimulatedDisk.Image image) throws IOException {
-    writeFiles(Path.of(root + DIRECTORY.toString()), image);
-    return createProxyDisk(
-        new LocalDisk(), _ -> {}, argument -> Path.of(root + argument.toString()));
-  }
-
-  private static Disk createProxyDisk(
-      Disk disk, ThrowingConsumer<String> interceptor, UnaryOperator<Object> argumentMapper) {
     return (Disk)
         Proxy.newProxyInstance(
             Disk.class.getClassLoader(),
@@ -802,7 +779,7 @@ class ArchiveFilesTest {
             (_, method, arguments) -> {
               interceptor.accept(method.getName() + Arrays.toString(arguments));
               try {
-                return method.invoke(disk, Arrays.stream(arguments).map(argumentMapper).toArray());
+                return method.invoke(disk, arguments);
               } catch (InvocationTargetException e) {
                 throw e.getTargetException();
               }
@@ -822,13 +799,12 @@ class ArchiveFilesTest {
     }
   }
 
-  private SimulatedDisk catchUpAfterOutage(
-      long skewMillis, long previousSkewMillis, boolean isCorrected) throws IOException {
+  private SimulatedDisk catchUpAfterOutage(long skewMillis, long previousSkewMillis)
+      throws IOException {
     leaderSkewMillisByRevision =
         revision -> revision == 15 ? 25_000 + skewMillis : revision == 13 ? previousSkewMillis : 0;
     SimulatedDisk disk = createBackup();
     elapsedMillis = 60_000;
-    haveMemberClocksAgreed = isCorrected;
     try (ArchiveWriter writer = openWriter(disk)) {
       writer.appendBatch(createBatch(13, writer.getHistoryHash()));
       confirmRevision(writer, 15);
@@ -847,7 +823,7 @@ class ArchiveFilesTest {
   }
 
   private static void writeFiles(Path directory, SimulatedDisk.Image image) throws IOException {
-    Files.createDirectory(directory);
+    Files.createDirectories(directory);
     for (var entry : image.files().entrySet()) {
       Files.write(directory.resolve(entry.getKey().getFileName()), entry.getValue());
     }
@@ -940,13 +916,14 @@ class ArchiveFilesTest {
 
   private ArchiveWriter openWriter(Disk disk, Path directory, BackupSchedule schedule)
       throws IOException {
-    BackupClock clock =
-        new BackupClock(
-            () -> START_MILLIS + elapsedMillis + localSkewMillis,
-            () -> 1_000_000 * elapsedMillis,
-            _ -> haveMemberClocksAgreed,
-            () -> localSkewMillis == 0);
-    return ArchiveWriter.open(disk, directory, CLUSTER_ID, _ -> schedule, clock);
+    return ArchiveWriter.open(disk, directory, CLUSTER_ID, _ -> schedule, createClock());
+  }
+
+  private BackupClock createClock() {
+    return new BackupClock(
+        () -> START_MILLIS + elapsedMillis + localSkewMillis,
+        () -> 1_000_000 * elapsedMillis,
+        () -> localSkewMillis == 0);
   }
 
   private void confirmRevision(ArchiveWriter writer, long revision) {

@@ -5,7 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.revmirror.client.history.ContinuousBackup;
 import io.revmirror.client.history.model.BackupSchedule;
-import io.revmirror.client.internal.history.CatalogFile;
+import io.revmirror.client.internal.history.BackupDirectory;
 import io.revmirror.client.internal.history.SnapshotEntry;
 import io.revmirror.engine.disk.LocalDisk;
 import io.revmirror.protocol.runtime.Environment;
@@ -58,7 +58,7 @@ class BackupClockSourceTest {
     startSkewedCluster(node -> !node.isLeader());
     long startMillis = System.currentTimeMillis();
 
-    // A survey during an election finds no leader, and confirms nothing.
+    // A check during an election finds no leader, and confirms nothing.
     await()
         .atMost(TIMEOUT)
         .untilAsserted(
@@ -73,7 +73,10 @@ class BackupClockSourceTest {
     ContinuousBackup.start(
             cluster.getEndpoints(), null, null, backupDirectory, BackupSchedule.DEFAULT)
         .close();
-    return CatalogFile.readCatalog(new LocalDisk(), backupDirectory).snapshots().getFirst();
+    return BackupDirectory.list(new LocalDisk(), backupDirectory)
+        .readCatalog()
+        .snapshots()
+        .getFirst();
   }
 
   /** Starts three nodes. The clock of each is ahead while it matches {@code isSkewed}. */

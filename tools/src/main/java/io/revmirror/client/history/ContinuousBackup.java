@@ -15,13 +15,12 @@ import io.revmirror.client.internal.admin.DefaultAdminProvider;
 import io.revmirror.client.internal.admin.DefaultNodeReport;
 import io.revmirror.client.internal.history.ArchiveWriter;
 import io.revmirror.client.internal.history.BackupClock;
+import io.revmirror.client.internal.history.BackupDirectory;
 import io.revmirror.client.internal.history.BatchStream;
 import io.revmirror.client.internal.history.Catalog;
-import io.revmirror.client.internal.history.CatalogFile;
-import io.revmirror.client.internal.history.ClockSurvey;
+import io.revmirror.client.internal.history.LeaderClock;
 import io.revmirror.client.internal.history.StreamEndpoints;
 import io.revmirror.engine.batch.ChangeBatch;
-import io.revmirror.engine.disk.Disk;
 import io.revmirror.engine.disk.LocalDisk;
 import io.revmirror.engine.snapshot.SnapshotManifest;
 import io.revmirror.engine.snapshot.ZstdLibrary;
@@ -138,13 +137,11 @@ public final class ContinuousBackup implements AutoCloseable {
     UUID clusterId = findClusterId(endpoints, tlsConfig, expectedClusterId, directory);
     DefaultAdminClient admin =
         new DefaultAdminProvider().createClient(endpoints, tlsConfig, clusterId);
-    ClockSurvey survey = new ClockSurvey(admin);
     BackupClock clock =
         new BackupClock(
             System::currentTimeMillis,
             System::nanoTime,
-            survey::verifyClocks,
-            survey::verifyLocalClock);
+            new LeaderClock(admin)::agreesWithLocalClock);
     ArchiveWriter writer;
     try {
       writer = ArchiveWriter.open(new LocalDisk(), directory, clusterId, scheduleUpdate, clock);
@@ -176,10 +173,10 @@ public final class ContinuousBackup implements AutoCloseable {
    * Returns the schedule of the last run in {@code directory}, or the default if there was none.
    */
   public static BackupSchedule readSchedule(Path directory) throws IOException {
-    Disk disk = new LocalDisk();
-    return CatalogFile.exists(disk, directory)
-        ? CatalogFile.readCatalog(disk, directory).schedule()
-        : BackupSchedule.DEFAULT;
+    return BackupDirectory.list(new LocalDisk(), directory)
+        .findCatalog()
+        .map(Catalog::schedule)
+        .orElse(BackupSchedule.DEFAULT);
   }
 
   /**
@@ -217,9 +214,7 @@ public final class ContinuousBackup implements AutoCloseable {
     try (AdminClient admin = AdminClient.create(endpoints, tlsConfig, expectedClusterId)) {
       return waitForLeaderStatus(admin).clusterId();
     } catch (UnavailableException e) {
-      Disk disk = new LocalDisk();
-      Catalog catalog =
-          CatalogFile.exists(disk, directory) ? CatalogFile.readCatalog(disk, directory) : null;
+      Catalog catalog = BackupDirectory.list(new LocalDisk(), directory).findCatalog().orElse(null);
       if (catalog == null || catalog.snapshots().isEmpty()) {
         throw e;
       }

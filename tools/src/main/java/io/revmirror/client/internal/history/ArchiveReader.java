@@ -43,7 +43,8 @@ public record ArchiveReader(Disk disk, Path directory, Catalog catalog) {
   }
 
   public static ArchiveReader open(Disk disk, Path directory) throws IOException {
-    Catalog catalog = CatalogFile.readCatalog(disk, directory).checkFiles(disk, directory);
+    Catalog catalog =
+        BackupDirectory.list(disk, directory).readCatalog().checkFiles(disk, directory);
     if (catalog.snapshots().isEmpty()) {
       throw Failures.fromCode(
           ErrorCode.NOT_READY, directory + " does not have its first snapshot yet");
@@ -200,23 +201,6 @@ public record ArchiveReader(Disk disk, Path directory, Catalog catalog) {
     } catch (IOException | RevmirrorException _) {
       return false;
     }
-  }
-
-  /** Returns whether the time of the last saved commit is verified, or there is no commit. */
-  boolean isLastTimeVerified() {
-    AtomicBoolean isVerified = new AtomicBoolean(true);
-    for (Segment segment : catalog.segments().reversed()) {
-      if (segment.fileBytes() > 0) {
-        try {
-          readSegment(
-              segment, segment.lastRevision(), (_, timeMillis) -> isVerified.set(timeMillis != 0));
-        } catch (IOException | RevmirrorException _) {
-          return false;
-        }
-        break;
-      }
-    }
-    return isVerified.get();
   }
 
   /** Returns whether a saved, readable batch shows that {@code snapshot} is of another history. */

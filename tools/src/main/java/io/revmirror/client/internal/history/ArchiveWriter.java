@@ -6,30 +6,24 @@ import io.revmirror.client.internal.Failures;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.OriginSection;
 import io.revmirror.engine.codec.ByteWriter;
-import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.engine.disk.Disk;
 import io.revmirror.engine.disk.DiskFile;
-import io.revmirror.engine.disk.SnapshotFileWriter;
 import io.revmirror.engine.snapshot.SnapshotManifest;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.cluster.RevokedIdentities;
 import io.revmirror.protocol.snapshot.BackupAttachment;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.AccessDeniedException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,9 +33,8 @@ import org.slf4j.LoggerFactory;
  * crash, until {@link #saveCatalog}. A method that fails with an {@link IOException} can be called
  * again.
  *
- * <p>Another backup's files can appear at any time, and look like those of an interrupted write. So
- * a run deletes only the listed files that expire, and keeps whatever it cannot prove to be its
- * own.
+ * <p>Another backup's files can appear at any time. So a run writes only files with its own {@link
+ * RunId}, deletes only those of its own backup, and stops once it sees another backup's catalog.
  */
 public final class ArchiveWriter implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveWriter.class);
@@ -53,26 +46,9 @@ public final class ArchiveWriter implements Closeable {
   /** How often a damaged file is read again, to find that an intact copy has replaced it. */
   private static final long RECHECK_INTERVAL_MILLIS = 60_000;
 
-  private static final String LOCK_NAME = "lock";
-  private static final String DOWNLOAD_NAME = "download";
-  private static final Pattern DOWNLOAD_FILE_NAME =
-      Pattern.compile(
-          DOWNLOAD_NAME
-              + "((\\.[0-9a-f]+)?"
-              + Pattern.quote(SnapshotFileWriter.TEMPORARY_SUFFIX)
-              + ")?");
-  private static final Pattern DATA_FILE_NAME = Pattern.compile("[0-9]{19}\\.(segment|snapshot)");
-  private static final Set<String> NAMES_BEFORE_CATALOG =
-      Set.of(LOCK_NAME, CatalogFile.TEMPORARY_NAME, "lost+found");
-
-  private enum CatalogState {
-    OWN,
-    FOREIGN,
-    ABSENT_OR_DAMAGED
-  }
-
   private final Disk disk;
   private final Path directory;
+  private final RunId runId;
   private final Path downloadPath;
   private final BackupSchedule schedule;
   private final BackupClock clock;
@@ -82,27 +58,24 @@ public final class ArchiveWriter implements Closeable {
   private final ByteWriter block = new ByteWriter();
   private final Set<String> lostFileNames = new TreeSet<>();
 
+  /** The content of the last segment if this run wrote it, for {@link #repairOpenSegment}. */
+  private final List<byte[]> openSegmentBlocks = new ArrayList<>();
+
   /** The lost files that have their length, so that only reading them shows the damage. */
   private final Set<String> corruptFileNames = ConcurrentHashMap.newKeySet();
 
   private Closeable lock;
-  private @Nullable Object directoryKey;
   private volatile Catalog savedCatalog;
   private long confirmedTimeMillis;
 
-  /** Like {@code confirmedTimeMillis}, but also from a local clock that no other agrees with. */
-  private long localConfirmationMillis;
+  /** The uptime at which the store last had no commit beyond the appended ones, in this run. */
+  private long confirmedUptimeMillis = Long.MIN_VALUE;
 
   private long downloadUptimeMillis;
   private @Nullable RevokedIdentities revocations;
   private long term;
   private long nextRecheckMillis;
-  private boolean isLastTimeVerified;
   private boolean hasWarnedOfSkew;
-  private boolean isDisplaced;
-
-  /** The segment that may end with the bytes of a failed write of this run. */
-  private @Nullable String interruptedSegmentName;
 
   /** The last batch in {@code block}. */
   private @Nullable ChangeBatch lastBatch;
@@ -110,24 +83,19 @@ public final class ArchiveWriter implements Closeable {
   private LongSummaryStatistics blockTimesMillis = new LongSummaryStatistics();
 
   private ArchiveWriter(
-      Disk disk,
-      Path directory,
-      Closeable lock,
-      Catalog catalog,
-      BackupSchedule schedule,
-      BackupClock clock) {
+      Disk disk, Path directory, Closeable lock, Catalog catalog, BackupClock clock) {
     this.disk = disk;
     this.directory = directory;
-    downloadPath = directory.resolve(DOWNLOAD_NAME);
+    runId = catalog.runId();
+    downloadPath = directory.resolve(runId.formatName(BackupDirectory.DOWNLOAD_PREFIX));
     this.lock = lock;
-    this.schedule = schedule;
+    schedule = catalog.schedule();
     this.clock = clock;
     savedCatalog = catalog;
     uptimeOffsetMillis = catalog.uptimeMillis() - clock.getElapsedMillis();
     snapshots = new ArrayList<>(catalog.snapshots());
     segments = new ArrayList<>(catalog.segments());
     confirmedTimeMillis = catalog.confirmedTimeMillis();
-    localConfirmationMillis = confirmedTimeMillis;
     revocations = catalog.revocations();
     term = catalog.term();
   }
@@ -147,37 +115,33 @@ public final class ArchiveWriter implements Closeable {
       throws IOException {
     clock.verifyLocalClock();
     disk.createDirectories(directory);
-    if (!CatalogFile.exists(disk, directory)
-        && !NAMES_BEFORE_CATALOG.containsAll(disk.listNames(directory))) {
+    BackupDirectory files = BackupDirectory.list(disk, directory);
+    if (files.findCatalog().isEmpty() && !files.isEmpty()) {
       throw Failures.fromCode(
           ErrorCode.PRECONDITION_FAILED, directory + " is neither empty nor a continuous backup");
     }
-    Closeable lock = disk.acquireLock(directory.resolve(LOCK_NAME));
+    Closeable lock = disk.acquireLock(directory.resolve(BackupDirectory.LOCK_NAME));
     try {
-      if (!CatalogFile.exists(disk, directory)) {
-        BackupSchedule schedule = scheduleUpdate.apply(BackupSchedule.DEFAULT);
-        CatalogFile.writeCatalog(
-            disk,
-            directory,
-            new Catalog(clusterId, schedule, 0, 0, null, 0, List.of(), List.of(), Set.of()),
-            name -> {
-              if (disk.exists(directory.resolve(name))) {
-                throw createForeignBackupFailure(directory);
-              }
-            });
-      }
-      Catalog catalog = CatalogFile.readCatalog(disk, directory);
+      files = BackupDirectory.list(disk, directory);
+      Catalog catalog =
+          files
+              .findCatalog()
+              .map(stored -> stored.createForNextRun(scheduleUpdate.apply(stored.schedule())))
+              .orElseGet(
+                  () ->
+                      Catalog.createEmpty(clusterId, scheduleUpdate.apply(BackupSchedule.DEFAULT)));
       if (!catalog.clusterId().equals(clusterId)) {
         throw Failures.fromCode(
             ErrorCode.CLUSTER_MISMATCH,
             "%s is a backup of cluster %s, not %s"
                 .formatted(directory, catalog.clusterId(), clusterId));
       }
-      BackupSchedule schedule = scheduleUpdate.apply(catalog.schedule());
-      ArchiveWriter writer = new ArchiveWriter(disk, directory, lock, catalog, schedule, clock);
+      files.checkUnlistedFiles(catalog);
+      ArchiveWriter writer = new ArchiveWriter(disk, directory, lock, catalog, clock);
+      if (catalog.snapshots().isEmpty()) {
+        writer.saveCatalog();
+      }
       writer.verifyLastRevision();
-      writer.isLastTimeVerified = writer.createReader().isLastTimeVerified();
-      writer.checkUnlistedFiles();
       writer.savedCatalog = writer.createCatalog();
       return writer;
     } catch (IOException | RuntimeException e) {
@@ -215,21 +179,20 @@ public final class ArchiveWriter implements Closeable {
     }
     requireSuccessor(batch, getRevision(), getHistoryHash());
     long timeMillis = OriginSection.readTimeMillis(batch).orElse(0);
-    isLastTimeVerified =
-        timeMillis > 0
-            && clock.verifyCommitTime(
-                batch.getRevision(), timeMillis, localConfirmationMillis, isLastTimeVerified);
+    // The commit was made between the last confirmation and now.
+    boolean isLive = confirmedUptimeMillis >= getUptimeMillis() - BackupClock.MAX_SKEW_MILLIS;
+    boolean isTimeVerified = isLive && timeMillis > 0 && clock.verifyCommitTime(timeMillis);
     if (timeMillis > 0) {
       blockTimesMillis.accept(timeMillis);
     }
-    if (timeMillis > 0 && !isLastTimeVerified && !hasWarnedOfSkew) {
+    if (isLive && timeMillis > 0 && !isTimeVerified && !hasWarnedOfSkew) {
       hasWarnedOfSkew = true;
       LOGGER.warn(
-          "The time of revision {} is unverified: a member's clock differs from this host's by over {} ms, or the commit arrived late while a member was unreachable. The states next to such commits can be selected only by revision; synchronize the clocks.",
+          "The time of revision {} differs from this host's clock by over {} ms. The states next to such commits can be selected only by revision; synchronize the clocks.",
           batch.getRevision(),
           BackupClock.MAX_SKEW_MILLIS);
     }
-    BlockCodec.writeBatch(block, batch, isLastTimeVerified);
+    BlockCodec.writeBatch(block, batch, isTimeVerified);
     lastBatch = batch;
     if (block.getSize() >= TARGET_BLOCK_BYTES) {
       writeBlock();
@@ -256,26 +219,28 @@ public final class ArchiveWriter implements Closeable {
   public synchronized void addSnapshot(SnapshotManifest manifest) throws IOException {
     long timeMillis = clock.verifyLocalClock() ? clock.getTimeMillis() : SnapshotEntry.UNKNOWN_TIME;
     writeBlock();
-    requireSameBackup();
+    prepareDataFile();
     if (manifest.revision() <= getRevision() && createReader().contradictsSnapshot(manifest)) {
       throw createMismatchFailure(manifest.revision());
     }
     SnapshotEntry entry;
     try (DiskFile file = disk.openForReading(downloadPath)) {
-      entry = new SnapshotEntry(manifest.revision(), timeMillis, file.getSize(), getUptimeMillis());
-    }
-    if (!createCatalog().getFileBytesByName().containsKey(entry.getFileName())) {
-      quarantineFile(entry.getFileName());
+      entry =
+          new SnapshotEntry(
+              manifest.revision(), timeMillis, file.getSize(), getUptimeMillis(), runId);
     }
     disk.rename(downloadPath, directory.resolve(entry.getFileName()));
     disk.syncDirectory(directory);
-    snapshots.removeIf(replaced -> replaced.revision() == entry.revision());
+    if (!snapshots.isEmpty() && snapshots.getLast().revision() == entry.revision()) {
+      String replacedName = snapshots.removeLast().getFileName();
+      lostFileNames.remove(replacedName);
+      corruptFileNames.remove(replacedName);
+    }
     snapshots.add(entry);
-    lostFileNames.remove(entry.getFileName());
-    corruptFileNames.remove(entry.getFileName());
     if (manifest.revision() > getRevision()) {
-      segments.add(Segment.createEmpty(manifest.revision(), manifest.historyHash()));
-      confirmTime(() -> clock.getTimeMillis() - (getUptimeMillis() - downloadUptimeMillis));
+      openSegmentBlocks.clear();
+      segments.add(Segment.createEmpty(manifest.revision(), manifest.historyHash(), runId));
+      confirmTime(downloadUptimeMillis);
       revocations = BackupAttachment.decode(manifest).revocations();
     } else if (segments.getLast().fileBytes() > 0) {
       startSegment();
@@ -284,17 +249,15 @@ public final class ArchiveWriter implements Closeable {
 
   public synchronized void recordConfirmation(BatchStream.Confirmation confirmation) {
     if (confirmation.revision() <= getRevision()) {
-      confirmTime(() -> clock.toTimeMillis(confirmation.sendNanos()));
+      confirmTime(uptimeOffsetMillis + clock.toElapsedMillis(confirmation.sendNanos()));
       recordTerm(confirmation.term());
     }
   }
 
-  /** Reads {@code timeMillis} after the verification, which may accept a step of the clock. */
-  private void confirmTime(LongSupplier timeMillis) {
-    boolean isVerified = clock.verifyNotAhead();
-    localConfirmationMillis = timeMillis.getAsLong();
-    if (isVerified) {
-      confirmedTimeMillis = localConfirmationMillis;
+  private void confirmTime(long uptimeMillis) {
+    confirmedUptimeMillis = uptimeMillis;
+    if (clock.verifyNotAhead()) {
+      confirmedTimeMillis = clock.getTimeMillis() - (getUptimeMillis() - uptimeMillis);
     }
   }
 
@@ -349,8 +312,7 @@ public final class ArchiveWriter implements Closeable {
             .findFirst()
             .orElse(Long.MAX_VALUE);
     for (Segment segment : catalog.segments()) {
-      // Later blocks must not be appended to a damaged last segment.
-      if (segment.lastRevision() > baseRevision || segment.equals(catalog.segments().getLast())) {
+      if (segment.lastRevision() > baseRevision) {
         verifyFile(segment.getFileName());
       }
     }
@@ -372,26 +334,18 @@ public final class ArchiveWriter implements Closeable {
   }
 
   public synchronized void saveCatalog() throws IOException {
-    if (!disk.exists(directory.resolve(LOCK_NAME))) {
+    if (!disk.exists(directory.resolve(BackupDirectory.LOCK_NAME))) {
       lock.close();
       disk.createDirectories(directory);
-      lock = disk.acquireLock(directory.resolve(LOCK_NAME));
+      lock = disk.acquireLock(directory.resolve(BackupDirectory.LOCK_NAME));
       checkFiles();
     }
     writeBlock();
-    requireSameBackup();
+    BackupDirectory files = listOwnDirectory();
     Catalog catalog = createCatalog();
-    CatalogFile.writeCatalog(
-        disk,
-        directory,
-        catalog,
-        name -> {
-          requireSameBackup();
-          if (readCatalogState(name) != CatalogState.OWN) {
-            quarantineFile(name);
-          }
-        });
+    CatalogFile.writeCatalog(disk, directory, catalog);
     savedCatalog = catalog;
+    files.deleteOldCatalogs(runId);
   }
 
   @Override
@@ -400,118 +354,23 @@ public final class ArchiveWriter implements Closeable {
   }
 
   /** Throws if another backup has appeared in the directory, as after a late mount. */
-  private void requireSameBackup() throws IOException {
-    Object currentKey = disk.getDirectoryKey(directory);
-    if (!isDisplaced && !currentKey.equals(directoryKey)) {
-      adoptDirectory();
-      directoryKey = currentKey;
-    }
-    if (!isDisplaced && !listCatalogNames(CatalogState.FOREIGN).isEmpty()) {
-      moveToSubdirectory();
-      isDisplaced = true;
-    }
-    if (isDisplaced) {
-      throw createForeignBackupFailure(directory);
-    }
+  private BackupDirectory listOwnDirectory() throws IOException {
+    BackupDirectory files = BackupDirectory.list(disk, directory);
+    files.requireSameBackup(createCatalog());
+    return files;
   }
 
-  private static RevmirrorException createForeignBackupFailure(Path directory) {
-    return Failures.fromCode(
-        ErrorCode.PRECONDITION_FAILED,
-        directory
-            + " now holds another backup, as after a late mount; run the backup again to continue that one");
-  }
-
-  /** Throws if a directory that is new to this run lists other files than {@code savedCatalog}. */
-  private void adoptDirectory() throws IOException {
-    if (!CatalogFile.exists(disk, directory)) {
-      return;
+  /** Readers take a data file without its run's catalog for the loss of that catalog. */
+  private void prepareDataFile() throws IOException {
+    if (!listOwnDirectory().hasCatalogOf(runId)) {
+      CatalogFile.writeCatalog(disk, directory, savedCatalog);
     }
-    Catalog stored = CatalogFile.readCatalog(disk, directory);
-    if (!stored.snapshots().equals(savedCatalog.snapshots())
-        || !stored.segments().equals(savedCatalog.segments())) {
-      throw createForeignBackupFailure(directory);
-    }
-    // In a copy of a running backup, one catalog can be later than the other. A displaced catalog
-    // can supersede both.
-    List<String> foreignNames = listCatalogNames(CatalogState.FOREIGN);
-    if (foreignNames.size() == 1
-        || stored.supersedesCatalog(
-            CatalogFile.readFirstIntactCopy(disk, directory), disk, directory)) {
-      for (String name : foreignNames) {
-        quarantineFile(name);
-      }
-    }
-  }
-
-  /** Keeps this backup readable, and leaves the directory to the other one. */
-  private void moveToSubdirectory() throws IOException {
-    Path subdirectory = directory.resolve(generateDisplacedName());
-    disk.createDirectories(subdirectory);
-    CatalogFile.writeCatalog(disk, subdirectory, savedCatalog, _ -> {});
-    for (String name : listCatalogNames(CatalogState.OWN)) {
-      disk.delete(directory.resolve(name));
-    }
-    Set<String> ownNames = new TreeSet<>(savedCatalog.getFileBytesByName().keySet());
-    try {
-      ownNames.removeAll(CatalogFile.readCatalog(disk, directory).getFileBytesByName().keySet());
-    } catch (IOException | RevmirrorException e) {
-      ownNames.clear();
-      LOGGER.error(
-          "All data files stay in {}, whose catalog is unreadable: {}. Make it readable; if it is an earlier catalog of this backup, the next run continues from the displaced one.",
-          directory,
-          e.toString());
-    }
-    for (String name : ownNames) {
-      if (disk.exists(directory.resolve(name))) {
-        disk.rename(directory.resolve(name), subdirectory.resolve(name));
-      }
-    }
-    disk.syncDirectory(subdirectory);
-    disk.syncDirectory(directory);
-    LOGGER.error("Another backup has replaced this one, which is now in {}", subdirectory);
-  }
-
-  /** Renames the file {@code name} if it exists, so that its content is not overwritten. */
-  private void quarantineFile(String name) throws IOException {
-    if (disk.exists(directory.resolve(name))) {
-      Path target = directory.resolve(name + "." + generateDisplacedName());
-      disk.rename(directory.resolve(name), target);
-      LOGGER.warn("The file {} is damaged or not part of this backup, and is now {}", name, target);
-    }
-  }
-
-  private static String generateDisplacedName() {
-    return CatalogFile.DISPLACED_PREFIX + UUID.randomUUID();
-  }
-
-  private List<String> listCatalogNames(CatalogState state) {
-    return CatalogFile.NAMES.stream().filter(name -> readCatalogState(name) == state).toList();
-  }
-
-  private CatalogState readCatalogState(String name) {
-    try {
-      return isOwnCatalog(CatalogFile.readCopy(disk, directory.resolve(name)))
-          ? CatalogState.OWN
-          : CatalogState.FOREIGN;
-    } catch (AccessDeniedException _) {
-      return CatalogState.FOREIGN;
-    } catch (IOException | MalformedDataException _) {
-      return CatalogState.ABSENT_OR_DAMAGED;
-    }
-  }
-
-  /** Also accepts an earlier catalog that was put back. */
-  private boolean isOwnCatalog(Catalog stored) {
-    boolean hasSameOrigin =
-        stored.snapshots().isEmpty()
-            || !Collections.disjoint(stored.snapshots(), savedCatalog.snapshots())
-            || !Collections.disjoint(stored.snapshots(), snapshots);
-    return hasSameOrigin && stored.areSegmentsCoveredBy(segments);
   }
 
   private synchronized Catalog createCatalog() {
     return new Catalog(
+        runId,
+        savedCatalog.legacyRevision(),
         savedCatalog.clusterId(),
         schedule,
         confirmedTimeMillis,
@@ -558,7 +417,7 @@ public final class ArchiveWriter implements Closeable {
   }
 
   private synchronized void deleteFilesBefore(SnapshotEntry base) throws IOException {
-    requireSameBackup();
+    BackupDirectory files = listOwnDirectory();
     while (segments.size() > 1 && segments.get(1).baseRevision() <= base.revision()) {
       if (segments.getFirst().fileBytes() > 0) {
         disk.delete(directory.resolve(segments.getFirst().getFileName()));
@@ -569,6 +428,7 @@ public final class ArchiveWriter implements Closeable {
       disk.delete(directory.resolve(snapshots.getFirst().getFileName()));
       corruptFileNames.remove(snapshots.removeFirst().getFileName());
     }
+    files.deleteExpiredFiles(createCatalog());
   }
 
   private synchronized void recordLoss(String fileName) {
@@ -577,21 +437,46 @@ public final class ArchiveWriter implements Closeable {
     }
   }
 
+  /**
+   * Rewrites the last segment if it is too short. It is the only data file that changes under its
+   * name, so an earlier copy of this run can replace it.
+   */
+  private void repairOpenSegment() throws IOException {
+    if (openSegmentBlocks.isEmpty()) {
+      return;
+    }
+    Segment segment = segments.getLast();
+    Path path = directory.resolve(segment.getFileName());
+    if (Catalog.hasLength(disk, path, segment.fileBytes())) {
+      return;
+    }
+    prepareDataFile();
+    try (DiskFile file = disk.openForWriting(path)) {
+      long offset = 0;
+      for (byte[] bytes : openSegmentBlocks) {
+        file.write(offset, bytes);
+        offset += bytes.length;
+      }
+      file.sync();
+    }
+    disk.syncDirectory(directory);
+    lostFileNames.remove(segment.getFileName());
+    LOGGER.warn("The backup file {} was missing or truncated, and has been written again", path);
+  }
+
   private void writeBlock() throws IOException {
+    repairOpenSegment();
     if (lastBatch == null) {
       return;
     }
-    requireSameBackup();
     Segment last = segments.getLast();
-    if (last.fileBytes() > 0
-        && (lostFileNames.contains(last.getFileName())
-            || !Catalog.hasLength(disk, directory.resolve(last.getFileName()), last.fileBytes()))) {
-      recordLoss(last.getFileName());
+    if (!last.runId().equals(runId) || lostFileNames.contains(last.getFileName())) {
       startSegment();
     }
-    preserveUnlistedBytes();
     Segment segment = segments.getLast();
-    interruptedSegmentName = segment.getFileName();
+    if (segment.fileBytes() == 0) {
+      prepareDataFile();
+    }
     byte[] bytes = BlockCodec.encodeBlock(block);
     long fileBytes = segment.fileBytes() + bytes.length;
     try (DiskFile file = disk.openForWriting(directory.resolve(segment.getFileName()))) {
@@ -613,8 +498,9 @@ public final class ArchiveWriter implements Closeable {
             lastBatch.getHistoryHash(),
             fileBytes,
             Math.max(segment.maxTimeMillis(), blockTimesMillis.getMax()),
-            Math.min(segment.minTimeMillis(), blockTimesMillis.getMin())));
-    interruptedSegmentName = null;
+            Math.min(segment.minTimeMillis(), blockTimesMillis.getMin()),
+            runId));
+    openSegmentBlocks.add(bytes);
     block.truncateTo(0);
     lastBatch = null;
     blockTimesMillis = new LongSummaryStatistics();
@@ -623,39 +509,12 @@ public final class ArchiveWriter implements Closeable {
     }
   }
 
-  /** Makes sure that the next block overwrites only bytes that this run has written. */
-  private void preserveUnlistedBytes() throws IOException {
-    Segment last = segments.getLast();
-    if (last.getFileName().equals(interruptedSegmentName)) {
-      return;
-    }
-    if (last.fileBytes() > 0
-        && Catalog.hasLength(disk, directory.resolve(last.getFileName()), last.fileBytes() + 1)) {
-      startSegment();
-    }
-    if (segments.getLast().fileBytes() == 0) {
-      quarantineFile(segments.getLast().getFileName());
-    }
-  }
-
   private void startSegment() {
     Segment last = segments.getLast();
-    segments.add(Segment.createEmpty(last.lastRevision(), last.historyHash()));
-  }
-
-  /** Deletes incomplete downloads, and reports the data files that the catalog does not list. */
-  private void checkUnlistedFiles() throws IOException {
-    Set<String> listedNames = createCatalog().getFileBytesByName().keySet();
-    List<String> names = disk.listNames(directory);
-    requireSameBackup();
-    for (String name : names) {
-      if (DOWNLOAD_FILE_NAME.matcher(name).matches()) {
-        disk.delete(directory.resolve(name));
-      } else if (DATA_FILE_NAME.matcher(name).matches() && !listedNames.contains(name)) {
-        LOGGER.warn(
-            "The file {} is from an interrupted write or another backup, and never expires",
-            directory.resolve(name));
-      }
+    openSegmentBlocks.clear();
+    if (last.fileBytes() == 0) {
+      segments.removeLast();
     }
+    segments.add(Segment.createEmpty(last.lastRevision(), last.historyHash(), runId));
   }
 }

@@ -3,7 +3,6 @@ package io.revmirror.client.internal.history;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.function.BooleanSupplier;
-import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 
 /**
@@ -21,27 +20,22 @@ public final class BackupClock {
 
   private final LongSupplier wallClockMillis;
   private final LongSupplier monotonicNanos;
-  private final LongPredicate memberClockVerifier;
   private final BooleanSupplier localClockVerifier;
   private final long startNanos;
   private boolean isLocalClockVerified;
-  private long surveyedOffsetMillis;
-  private long surveyExpiryMillis;
+  private long checkedOffsetMillis;
+  private long checkExpiryMillis;
   private long agreementExpiryMillis;
 
   /** The wall clock less {@link #getElapsedMillis}, at the start or at the last agreement. */
   private volatile long offsetMillis;
 
-  /**
-   * The verifiers are as {@link ClockSurvey#verifyClocks} and {@link ClockSurvey#verifyLocalClock}.
-   */
+  /** {@code localClockVerifier} is as {@link LeaderClock#agreesWithLocalClock}. */
   public BackupClock(
       LongSupplier wallClockMillis,
       LongSupplier monotonicNanos,
-      LongPredicate memberClockVerifier,
       BooleanSupplier localClockVerifier) {
     this.localClockVerifier = localClockVerifier;
-    this.memberClockVerifier = memberClockVerifier;
     this.wallClockMillis = wallClockMillis;
     this.monotonicNanos = monotonicNanos;
     startNanos = monotonicNanos.getAsLong();
@@ -49,7 +43,11 @@ public final class BackupClock {
   }
 
   public long getElapsedMillis() {
-    return NANOSECONDS.toMillis(monotonicNanos.getAsLong() - startNanos);
+    return toElapsedMillis(monotonicNanos.getAsLong());
+  }
+
+  long toElapsedMillis(long nanos) {
+    return NANOSECONDS.toMillis(nanos - startNanos);
   }
 
   /**
@@ -57,51 +55,37 @@ public final class BackupClock {
    */
   synchronized boolean verifyLocalClock() {
     long currentOffsetMillis = wallClockMillis.getAsLong() - getElapsedMillis();
-    if (getElapsedMillis() >= surveyExpiryMillis
-        || Math.abs(currentOffsetMillis - surveyedOffsetMillis) > MAX_STEP_MILLIS) {
+    if (getElapsedMillis() >= checkExpiryMillis
+        || Math.abs(currentOffsetMillis - checkedOffsetMillis) > MAX_STEP_MILLIS) {
       isLocalClockVerified = localClockVerifier.getAsBoolean();
-      surveyedOffsetMillis = currentOffsetMillis;
-      surveyExpiryMillis =
+      checkedOffsetMillis = currentOffsetMillis;
+      checkExpiryMillis =
           getElapsedMillis()
               + (isLocalClockVerified ? AGREEMENT_VALIDITY_MILLIS : DISAGREEMENT_VALIDITY_MILLIS);
     }
     if (isLocalClockVerified) {
       offsetMillis = currentOffsetMillis;
-      agreementExpiryMillis = surveyExpiryMillis;
+      agreementExpiryMillis = checkExpiryMillis;
     }
     return isLocalClockVerified;
   }
 
-  /** Returns whether {@link #toTimeMillis}, which ignores an unverified step, cannot be ahead. */
+  /** Returns whether {@link #getTimeMillis}, which ignores an unverified step, cannot be ahead. */
   synchronized boolean verifyNotAhead() {
     return verifyLocalClock() || getElapsedMillis() < agreementExpiryMillis;
   }
 
   long getTimeMillis() {
-    return toTimeMillis(monotonicNanos.getAsLong());
+    return Math.min(wallClockMillis.getAsLong(), offsetMillis + getElapsedMillis());
   }
 
-  /** Returns the wall-clock time of {@code nanos}, an earlier reading of the monotonic clock. */
-  long toTimeMillis(long nanos) {
-    long ageMillis = Math.ceilDiv(monotonicNanos.getAsLong() - nanos, 1_000_000);
-    return Math.min(wallClockMillis.getAsLong(), offsetMillis + getElapsedMillis()) - ageMillis;
-  }
-
-  /**
-   * Returns whether {@code commitTimeMillis} is right for the commit of {@code revision}, which
-   * followed {@code earliestMillis}. The local clock cannot check a commit that may have arrived
-   * late, so the members' clocks must have agreed before and after it.
-   */
-  boolean verifyCommitTime(
-      long revision, long commitTimeMillis, long earliestMillis, boolean isPreviousVerified) {
+  /** Returns whether the local clock agrees with the time of a commit that has just been made. */
+  boolean verifyCommitTime(long commitTimeMillis) {
     long nowMillis = wallClockMillis.getAsLong();
-    if (Math.abs(commitTimeMillis - nowMillis) <= MAX_SKEW_MILLIS) {
-      offsetMillis = nowMillis - getElapsedMillis();
-      return nowMillis - earliestMillis <= MAX_SKEW_MILLIS || memberClockVerifier.test(revision);
+    if (Math.abs(commitTimeMillis - nowMillis) > MAX_SKEW_MILLIS) {
+      return false;
     }
-    return commitTimeMillis < nowMillis
-        && commitTimeMillis >= earliestMillis - MAX_SKEW_MILLIS
-        && isPreviousVerified
-        && memberClockVerifier.test(revision);
+    offsetMillis = nowMillis - getElapsedMillis();
+    return true;
   }
 }

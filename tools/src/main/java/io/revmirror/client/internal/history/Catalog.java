@@ -12,7 +12,6 @@ import io.revmirror.protocol.cluster.Topology;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * The list of a backup's files. It is replaced atomically after the files that it names are synced,
  * so it tells a missing or truncated file from an interrupted write.
  *
+ * @param runId the only run that writes this catalog
+ * @param legacyRevision the last revision of the catalog without a run id that this backup
+ *     continues, or 0
  * @param schedule that of the last run
  * @param confirmedTimeMillis a local time before which the store had no later commit
  * @param uptimeMillis the total duration of all runs on the monotonic clock, by which files age
@@ -38,6 +40,8 @@ import org.jspecify.annotations.Nullable;
  *     file that is put back counts again.
  */
 public record Catalog(
+    RunId runId,
+    long legacyRevision,
     UUID clusterId,
     BackupSchedule schedule,
     long confirmedTimeMillis,
@@ -53,6 +57,26 @@ public record Catalog(
     lostFileNames = Set.copyOf(lostFileNames);
   }
 
+  static Catalog createEmpty(UUID clusterId, BackupSchedule schedule) {
+    return new Catalog(
+        RunId.createFirst(), 0, clusterId, schedule, 0, 0, null, 0, List.of(), List.of(), Set.of());
+  }
+
+  Catalog createForNextRun(BackupSchedule nextSchedule) {
+    return new Catalog(
+        runId.createNext(),
+        runId.isLegacy() ? getLastRevision() : legacyRevision,
+        clusterId,
+        nextSchedule,
+        confirmedTimeMillis,
+        uptimeMillis,
+        revocations,
+        term,
+        snapshots,
+        segments,
+        lostFileNames);
+  }
+
   /**
    * Returns this catalog with the files that are absent, unreadable or truncated as the lost ones.
    */
@@ -63,6 +87,8 @@ public record Catalog(
             .map(Map.Entry::getKey)
             .collect(Collectors.toSet());
     return new Catalog(
+        runId,
+        legacyRevision,
         clusterId,
         schedule,
         confirmedTimeMillis,
@@ -91,8 +117,9 @@ public record Catalog(
     return snapshots.getFirst().revision();
   }
 
+  /** Returns 0 before the first snapshot. */
   public long getLastRevision() {
-    return segments.getLast().lastRevision();
+    return segments.isEmpty() ? 0 : segments.getLast().lastRevision();
   }
 
   public Optional<SnapshotEntry> findNewestIntactSnapshot() {
@@ -161,43 +188,28 @@ public record Catalog(
   }
 
   /**
-   * Returns whether this is a strictly later catalog of the same backup as {@code other}. They
-   * share a snapshot, unless all those of {@code other} have expired from {@code directory}.
+   * Returns whether {@code other} is of the same backup, and each of its revisions is in this
+   * catalog or has expired from it.
    */
-  boolean supersedesCatalog(Catalog other, Disk disk, Path directory) throws IOException {
-    if (snapshots.isEmpty()
-        || !clusterId.equals(other.clusterId)
-        || !other.areSegmentsCoveredBy(segments)) {
-      return false;
+  boolean coversCatalog(Catalog other) {
+    if (other.snapshots.isEmpty()) {
+      return true;
     }
-    if (Collections.disjoint(snapshots, other.snapshots)) {
-      for (SnapshotEntry snapshot : other.snapshots) {
-        if (disk.exists(directory.resolve(snapshot.getFileName()))) {
-          return false;
-        }
-      }
-    }
-    return other.segments.isEmpty()
-        || uptimeMillis > other.uptimeMillis
-        || getLastRevision() > other.getLastRevision();
+    boolean isSameBackup =
+        other.runId.isLegacy()
+            ? clusterId.equals(other.clusterId) && other.getLastRevision() <= legacyRevision
+            : runId.backupId() == other.runId.backupId();
+    return isSameBackup
+        && other.getLastRevision() <= getLastRevision()
+        && listUnsavedRanges().stream().noneMatch(other::hasCommitIn);
   }
 
-  /**
-   * Returns whether each segment precedes all {@code laterSegments}, as after its expiry, or is a
-   * part of one. A segment that is neither belongs to a copy that another run has continued.
-   */
-  boolean areSegmentsCoveredBy(List<Segment> laterSegments) {
-    return segments.stream().allMatch(segment -> isExpiredOrContained(segment, laterSegments));
-  }
-
-  private static boolean isExpiredOrContained(Segment segment, List<Segment> laterSegments) {
-    int index =
-        Collections.binarySearch(
-            laterSegments, segment, Comparator.comparingLong(Segment::baseRevision));
-    return index == -1
-        || (index >= 0
-            && laterSegments.get(index).lastRevision() >= segment.lastRevision()
-            && laterSegments.get(index).fileBytes() >= segment.fileBytes());
+  private boolean hasCommitIn(HistoryGap range) {
+    return segments.stream()
+        .anyMatch(
+            segment ->
+                Math.max(segment.baseRevision() + 1, range.firstRevision())
+                    <= Math.min(segment.lastRevision(), range.lastRevision()));
   }
 
   private boolean isIntact(SnapshotEntry snapshot) {

@@ -1,137 +1,83 @@
 package io.revmirror.client.internal.history;
 
-import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.history.model.BackupSchedule;
-import io.revmirror.client.internal.Failures;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.engine.codec.Sha256;
 import io.revmirror.engine.disk.Disk;
 import io.revmirror.engine.disk.DiskFile;
-import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.cluster.RevokedIdentities;
 import java.io.IOException;
-import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 
-/** Stores a {@link Catalog}. Every revision needs it, so there are two copies. */
-public final class CatalogFile {
-  static final String TEMPORARY_NAME = "catalog.tmp";
-  static final String DISPLACED_PREFIX = "displaced-";
+/** Stores the {@link Catalog} of one run. Every revision needs it, so there are two copies. */
+final class CatalogFile {
+  static final String NAME_PREFIX = "catalog";
 
-  private static final String NAME = "catalog";
-  private static final String COPY_NAME = "catalog.copy";
-  static final List<String> NAMES = List.of(NAME, COPY_NAME);
+  private static final String COPY_SUFFIX = ".copy";
   private static final int MAGIC = 0x52564D43; // "RVMC"
-  private static final int FORMAT_VERSION = 2;
-
-  /** Runs directly before a copy is replaced, and may throw to prevent that. */
-  @FunctionalInterface
-  interface ReplacementGuard {
-    void prepareReplacement(String name) throws IOException;
-  }
+  private static final int FORMAT_VERSION = 3;
 
   private CatalogFile() {}
 
-  public static boolean exists(Disk disk, Path directory) throws IOException {
-    return disk.exists(directory.resolve(NAME)) || disk.exists(directory.resolve(COPY_NAME));
+  static List<String> listNames(RunId runId) {
+    String name = runId.formatName(NAME_PREFIX);
+    return List.of(name, name + COPY_SUFFIX);
   }
 
-  /**
-   * Returns the catalog, without checking the files that it lists. A writer displaces its catalog
-   * for one that it cannot read, so a displaced catalog prevails over an earlier one of its backup.
-   */
-  public static Catalog readCatalog(Disk disk, Path directory) throws IOException {
-    Catalog catalog = readFirstIntactCopy(disk, directory);
-    for (Catalog displaced : readDisplacedCatalogs(disk, directory)) {
-      if (displaced.supersedesCatalog(catalog, disk, directory)) {
-        catalog = displaced;
-      }
-    }
-    return catalog;
-  }
-
-  /** Returns the readable displaced catalogs whose data files all stayed, oldest first. */
-  private static List<Catalog> readDisplacedCatalogs(Disk disk, Path directory) throws IOException {
-    List<String> names;
+  /** Returns the first intact copy. */
+  static Catalog readCatalog(Disk disk, Path directory, RunId runId) throws IOException {
+    List<Path> paths = listNames(runId).stream().map(directory::resolve).toList();
     try {
-      names = disk.listNames(directory);
-    } catch (AccessDeniedException _) {
-      return List.of(); // Reading the listed files needs only the search permission.
-    }
-    List<Catalog> catalogs = new ArrayList<>();
-    for (String name : names) {
-      try {
-        if (name.startsWith(DISPLACED_PREFIX)
-            && NAMES.containsAll(disk.listNames(directory.resolve(name)))) {
-          catalogs.add(readFirstIntactCopy(disk, directory.resolve(name)));
-        }
-      } catch (IOException | RevmirrorException _) {
-        // The remains of another backup must not make this one unreadable.
-      }
-    }
-    catalogs.sort(Comparator.comparingLong(Catalog::uptimeMillis));
-    return catalogs;
-  }
-
-  static Catalog readFirstIntactCopy(Disk disk, Path directory) throws IOException {
-    if (!exists(disk, directory)) {
-      throw Failures.fromCode(
-          ErrorCode.INVALID_REQUEST,
-          directory + " is not a continuous backup: it has no file named " + NAME);
-    }
-    try {
-      return readCopy(disk, directory.resolve(NAME));
+      return readCopy(disk, paths.getFirst());
     } catch (IOException | MalformedDataException e) {
       try {
-        return readCopy(disk, directory.resolve(COPY_NAME));
+        return readCopy(disk, paths.getLast());
       } catch (IOException | MalformedDataException copyFailure) {
-        if (e instanceof NoSuchFileException && copyFailure instanceof AccessDeniedException) {
-          throw copyFailure;
+        boolean isAbsent = e instanceof NoSuchFileException;
+        Exception failure = isAbsent ? copyFailure : e;
+        if (failure instanceof IOException readFailure) {
+          throw readFailure;
         }
-        if (e instanceof IOException) {
-          throw e;
-        }
-        throw Catalog.createDamageFailure(directory.resolve(NAME), e.getMessage());
+        throw Catalog.createDamageFailure(paths.get(isAbsent ? 1 : 0), failure.getMessage());
       }
     }
   }
 
-  static void writeCatalog(Disk disk, Path directory, Catalog catalog, ReplacementGuard guard)
-      throws IOException {
+  static void writeCatalog(Disk disk, Path directory, Catalog catalog) throws IOException {
     byte[] bytes = encodeCatalog(catalog);
-    Path temporaryPath = directory.resolve(TEMPORARY_NAME);
-    for (String name : NAMES) {
+    Path temporaryPath = directory.resolve(catalog.runId().formatName(NAME_PREFIX) + ".tmp");
+    for (String name : listNames(catalog.runId())) {
       try (DiskFile file = disk.openForWriting(temporaryPath)) {
         file.write(0, bytes);
         file.truncate(bytes.length);
         file.sync();
       }
-      guard.prepareReplacement(name);
       disk.rename(temporaryPath, directory.resolve(name));
       disk.syncDirectory(directory);
     }
   }
 
   private static byte[] encodeCatalog(Catalog catalog) {
-    ByteWriter fields =
-        new ByteWriter()
-            .writeUuid(catalog.clusterId())
-            .writeVarLong(catalog.schedule().snapshotInterval().toMillis())
-            .writeVarLong(catalog.schedule().retention().toMillis())
-            .writeVarLong(catalog.confirmedTimeMillis())
-            .writeList(catalog.snapshots(), SnapshotEntry::writeTo)
-            .writeList(catalog.segments(), Segment::writeTo)
-            .writeVarLong(catalog.uptimeMillis());
+    ByteWriter fields = new ByteWriter();
+    catalog.runId().writeTo(fields);
+    fields
+        .writeVarLong(catalog.legacyRevision())
+        .writeUuid(catalog.clusterId())
+        .writeVarLong(catalog.schedule().snapshotInterval().toMillis())
+        .writeVarLong(catalog.schedule().retention().toMillis())
+        .writeVarLong(catalog.confirmedTimeMillis())
+        .writeList(catalog.snapshots(), SnapshotEntry::writeTo)
+        .writeList(catalog.segments(), Segment::writeTo)
+        .writeVarLong(catalog.uptimeMillis());
     if (catalog.revocations() != null) {
       catalog.revocations().writeTo(fields);
       fields.writeVarLong(catalog.term());
@@ -141,7 +87,7 @@ public final class CatalogFile {
     return writer.writeBytes(body).writeBytes(Sha256.computeHash(body)).toByteArray();
   }
 
-  static Catalog readCopy(Disk disk, Path path) throws IOException {
+  private static Catalog readCopy(Disk disk, Path path) throws IOException {
     ByteReader reader;
     try (DiskFile file = disk.openForReading(path)) {
       reader = new ByteReader(file.read(0, Math.toIntExact(file.getSize())));
@@ -155,20 +101,22 @@ public final class CatalogFile {
     if (!Arrays.equals(reader.readBytes(), Sha256.computeHash(body))) {
       throw new MalformedDataException("it does not match its checksum");
     }
-    return decodeBody(new ByteReader(body), version == 1);
+    return decodeBody(new ByteReader(body), version);
   }
 
-  private static Catalog decodeBody(ByteReader fields, boolean isVersion1) {
+  private static Catalog decodeBody(ByteReader fields, int version) {
+    RunId runId = version < 3 ? RunId.LEGACY : RunId.readFrom(fields);
+    long legacyRevision = version < 3 ? 0 : fields.readVarLong();
     UUID clusterId = fields.readUuid();
     BackupSchedule schedule =
         new BackupSchedule(
             Duration.ofMillis(fields.readVarLong()), Duration.ofMillis(fields.readVarLong()));
     long confirmedTimeMillis = fields.readVarLong();
     List<SnapshotEntry> snapshots =
-        fields.readList(input -> SnapshotEntry.readFrom(input, isVersion1));
-    List<Segment> segments = fields.readList(input -> Segment.readFrom(input, isVersion1));
+        fields.readList(input -> SnapshotEntry.readFrom(input, version));
+    List<Segment> segments = fields.readList(input -> Segment.readFrom(input, version));
     long uptimeMillis;
-    if (isVersion1) {
+    if (version == 1) {
       snapshots = estimateUptimes(snapshots, schedule.snapshotInterval().toMillis());
       uptimeMillis = snapshots.isEmpty() ? 0 : snapshots.getLast().uptimeMillis();
     } else {
@@ -177,6 +125,8 @@ public final class CatalogFile {
     RevokedIdentities revocations =
         fields.hasRemaining() ? RevokedIdentities.readFrom(fields) : null;
     return new Catalog(
+        runId,
+        legacyRevision,
         clusterId,
         schedule,
         confirmedTimeMillis,
@@ -200,7 +150,8 @@ public final class CatalogFile {
               next.revision(),
               next.timeMillis(),
               next.fileBytes(),
-              last.uptimeMillis() + ageMillis));
+              last.uptimeMillis() + ageMillis,
+              next.runId()));
     }
     return entries;
   }

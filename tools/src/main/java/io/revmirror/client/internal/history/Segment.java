@@ -2,7 +2,6 @@ package io.revmirror.client.internal.history;
 
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
-import java.util.Locale;
 
 /**
  * The catalog's description of a segment file, which holds the commits after {@code baseRevision}
@@ -12,6 +11,7 @@ import java.util.Locale;
  * @param fileBytes the synced length. Bytes after it belong to an interrupted write.
  * @param maxTimeMillis the latest time of its commits, or 0 if they have none
  * @param minTimeMillis the earliest such time, or 0 if it is unknown
+ * @param runId the run that wrote it. No other run appends to it.
  */
 public record Segment(
     long baseRevision,
@@ -19,27 +19,30 @@ public record Segment(
     long historyHash,
     long fileBytes,
     long maxTimeMillis,
-    long minTimeMillis) {
-  static Segment createEmpty(long revision, long historyHash) {
-    return new Segment(revision, revision, historyHash, 0, 0, Long.MAX_VALUE);
+    long minTimeMillis,
+    RunId runId) {
+  static Segment createEmpty(long revision, long historyHash, RunId runId) {
+    return new Segment(revision, revision, historyHash, 0, 0, Long.MAX_VALUE, runId);
   }
 
-  static Segment readFrom(ByteReader reader, boolean isVersion1) {
+  static Segment readFrom(ByteReader reader, int version) {
     return new Segment(
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readLong(),
         reader.readVarLong(),
         reader.readVarLong(),
-        isVersion1 ? 0 : reader.readVarLong());
+        version == 1 ? 0 : reader.readVarLong(),
+        version < 3 ? RunId.LEGACY : RunId.readFrom(reader));
   }
 
   void writeTo(ByteWriter writer) {
     writer.writeVarLong(baseRevision).writeVarLong(lastRevision).writeLong(historyHash);
     writer.writeVarLong(fileBytes).writeVarLong(maxTimeMillis).writeVarLong(minTimeMillis);
+    runId.writeTo(writer);
   }
 
   String getFileName() {
-    return String.format(Locale.ROOT, "%019d.segment", baseRevision);
+    return runId.formatDataFileName(baseRevision, ".segment");
   }
 }

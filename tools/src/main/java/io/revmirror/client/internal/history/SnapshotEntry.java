@@ -2,7 +2,6 @@ package io.revmirror.client.internal.history;
 
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
-import java.util.Locale;
 
 /**
  * The catalog's description of a snapshot file.
@@ -11,24 +10,27 @@ import java.util.Locale;
  *     leader's clock agreed
  * @param uptimeMillis the {@link Catalog#uptimeMillis} at that time
  */
-public record SnapshotEntry(long revision, long timeMillis, long fileBytes, long uptimeMillis) {
+public record SnapshotEntry(
+    long revision, long timeMillis, long fileBytes, long uptimeMillis, RunId runId) {
   /** Is later than every requested time. */
   static final long UNKNOWN_TIME = Long.MAX_VALUE;
 
-  static SnapshotEntry readFrom(ByteReader reader, boolean isVersion1) {
+  static SnapshotEntry readFrom(ByteReader reader, int version) {
     return new SnapshotEntry(
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readVarLong(),
-        isVersion1 ? 0 : reader.readVarLong());
+        version == 1 ? 0 : reader.readVarLong(),
+        version < 3 ? RunId.LEGACY : RunId.readFrom(reader));
   }
 
   void writeTo(ByteWriter writer) {
     writer.writeVarLong(revision).writeVarLong(timeMillis).writeVarLong(fileBytes);
     writer.writeVarLong(uptimeMillis);
+    runId.writeTo(writer);
   }
 
-  String getFileName() {
-    return String.format(Locale.ROOT, "%019d.snapshot", revision);
+  public String getFileName() {
+    return runId.formatDataFileName(revision, ".snapshot");
   }
 }

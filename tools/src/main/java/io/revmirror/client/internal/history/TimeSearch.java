@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Converts a time to a revision, without assuming that times rise with revisions.
  *
- * <p>Only verified times count: those that the backup's clock agreed with. The result is the one
- * revision that separates the commits up to {@code time} from the later ones. If there is none, or
- * an unverified commit is next to it, the search fails.
+ * <p>Only verified times count: those of the commits that the backup received live, and that its
+ * clock agreed with. The result is the one revision that separates the commits up to {@code time}
+ * from the later ones. If there is none, or an unverified commit is next to it, the search fails.
  */
 record TimeSearch(ArchiveReader reader, Instant time) {
   private record TimedBatch(long baseRevision, long revision, long timeMillis) {}
@@ -68,7 +68,7 @@ record TimeSearch(ArchiveReader reader, Instant time) {
         TimedBatch batch = findBatch(segment, revision - 1, _ -> true);
         if (batch == null || batch.revision() != revision) {
           throw createClockFailure(
-              "revision %d has no time, or the clocks of its leader and of the backup differed by over %d ms"
+              "the backup did not receive revision %d within %d ms of its recorded time, by its own clock"
                   .formatted(revision, BackupClock.MAX_SKEW_MILLIS));
         }
         if (revision >= catalog.getFirstRevision()) {
