@@ -22,12 +22,12 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Derives the member changes of all indexes from a row change, parsing each value at most once.
+ * Derives the entry changes of all indexes from a row change, parsing each value at most once.
  * Thread-safe.
  *
  * <p>Invariant: at every revision an index holds exactly the {@linkplain
  * IndexKeyExtractor#extractStoredKeys stored keys} of the rows that it {@linkplain
- * IndexDefinition#hasIndexed has indexed}. A write can therefore compute the members to remove from
+ * IndexDefinition#hasIndexed has indexed}. A write can therefore compute the entries to remove from
  * the definition and the old row alone.
  */
 public final class IndexDeriver {
@@ -77,7 +77,7 @@ public final class IndexDeriver {
   }
 
   /**
-   * Emits the member changes for replacing {@code oldRow} with {@code newRow}, where null is an
+   * Emits the entry changes for replacing {@code oldRow} with {@code newRow}, where null is an
    * absent row. An entry that both rows belong to does not change: if its index is ready, it goes
    * to {@code updateSink}.
    *
@@ -90,8 +90,8 @@ public final class IndexDeriver {
       byte[] key,
       @Nullable StoredRow oldRow,
       @Nullable StoredRow newRow,
-      Consumer<MemberChange> sink,
-      Consumer<MemberChange> updateSink,
+      Consumer<IndexEntryChange> sink,
+      Consumer<IndexEntryChange> updateSink,
       ProductListener listener,
       BiConsumer<IndexKeyList, IndexKeyList> sizeCheck) {
     IndexGroup group = findGroup(key);
@@ -111,9 +111,9 @@ public final class IndexDeriver {
         emitDifference(index, oldKeys, newKeys, key, -1, sink);
         for (byte[] indexKey : newKeys) {
           if (Collections.binarySearch(oldKeys, indexKey, Keys.ORDER) < 0) {
-            sink.accept(new MemberChange(index, indexKey, key, 1));
+            sink.accept(new IndexEntryChange(index, indexKey, key, 1));
           } else if (index.isReady()) {
-            updateSink.accept(new MemberChange(index, indexKey, key, 0));
+            updateSink.accept(new IndexEntryChange(index, indexKey, key, 0));
           }
         }
       }
@@ -127,10 +127,10 @@ public final class IndexDeriver {
       List<byte[]> excludedKeys,
       byte[] key,
       int delta,
-      Consumer<MemberChange> sink) {
+      Consumer<IndexEntryChange> sink) {
     for (byte[] indexKey : indexKeys) {
       if (Collections.binarySearch(excludedKeys, indexKey, Keys.ORDER) < 0) {
-        sink.accept(new MemberChange(index, indexKey, key, delta));
+        sink.accept(new IndexEntryChange(index, indexKey, key, delta));
       }
     }
   }

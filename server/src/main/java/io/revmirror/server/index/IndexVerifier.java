@@ -12,7 +12,7 @@ import io.revmirror.engine.model.StoredRow;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Derives every index of a view again from its rows and compares it with the stored members. */
+/** Derives every index of a view again from its rows and compares it with the stored entries. */
 public final class IndexVerifier {
   private static final int MAX_REPORTED_ROWS = 10;
 
@@ -21,7 +21,7 @@ public final class IndexVerifier {
   private final RowParser parser;
   private final IndexKeyExtractor extractor;
   private final List<String> mismatches = new ArrayList<>();
-  private long expectedMemberCount;
+  private long expectedEntryCount;
 
   private IndexVerifier(EngineView view, IndexDefinition index) {
     this.view = view;
@@ -39,11 +39,11 @@ public final class IndexVerifier {
 
   private List<String> verifyIndex() {
     view.scanRows(KeyRange.ofPrefix(index.spec().keyPrefix()), false, this::verifyRow);
-    long memberCount = view.countIndex(index.id(), KeyRange.ALL);
-    if (mismatches.isEmpty() && memberCount != expectedMemberCount) {
+    long entryCount = view.countIndex(index.id(), KeyRange.ALL);
+    if (mismatches.isEmpty() && entryCount != expectedEntryCount) {
       mismatches.add(
           "index %s has %d members, expected %d"
-              .formatted(index.spec().name(), memberCount, expectedMemberCount));
+              .formatted(index.spec().name(), entryCount, expectedEntryCount));
     }
     return mismatches;
   }
@@ -54,7 +54,7 @@ public final class IndexVerifier {
     }
     try {
       for (byte[] indexKey : extractor.extractStoredKeys(parser.openNewRow(row))) {
-        expectedMemberCount++;
+        expectedEntryCount++;
         if (view.countIndex(index.id(), KeyRange.ofKey(Keys.concat(indexKey, row.key()))) != 1) {
           mismatches.add(
               "index %s lacks key %s in entry %s"

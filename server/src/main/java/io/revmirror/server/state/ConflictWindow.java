@@ -13,10 +13,10 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The row keys and index members that changed in recent revisions, deletes included.
+ * The row keys and index entries that changed in recent revisions, deletes included.
  *
  * <p>Answers are exact, because hashes only select a chain and whole positions are compared. A row
- * is hashed by its key and an index member by its first field. A key, or an index range within one
+ * is hashed by its key and an index entry by its first field. A key, or an index range within one
  * value of the first field, therefore costs one table lookup unless something with its hash
  * changed. All other ranges of a space share one pass over its changes since the read revision,
  * which a {@link PrefixFilter} spares most key ranges.
@@ -46,7 +46,7 @@ public final class ConflictWindow {
   /**
    * Records the changes of {@code batch}, and returns the catalog with its index changes.
    *
-   * @param baseCatalog the indexes at the batch's base revision or later. Members of an index that
+   * @param baseCatalog the indexes at the batch's base revision or later. Entries of an index that
    *     is not ready are skipped, because no read of that index passes validation.
    */
   IndexCatalog recordBatch(ChangeBatch batch, IndexCatalog baseCatalog) {
@@ -60,7 +60,7 @@ public final class ConflictWindow {
             recordRowChange(cursor);
             DeletedRanges.recordRange(ring, cursor.copyKeyRange(), cursor.getRevision());
           }
-          case ADD_INDEX_MEMBER, REMOVE_INDEX_MEMBER -> recordMemberChange(cursor, catalog);
+          case ADD_INDEX_MEMBER, REMOVE_INDEX_MEMBER -> recordEntryChange(cursor, catalog);
           case PUT_INDEX -> catalog = catalog.withIndex(cursor.getIndexDefinition());
           case DROP_INDEX -> catalog = catalog.withoutIndex(cursor.getIndexId());
           case ETCD_DELETION -> {}
@@ -103,7 +103,7 @@ public final class ConflictWindow {
     return DeletedRanges.findByHash(ring, keys, readRevision, onComparison);
   }
 
-  public @Nullable RecentChange findMemberChange(
+  public @Nullable RecentChange findEntryChange(
       IndexDefinition index, RangeSet positions, long readRevision, Runnable onComparison) {
     ChangeRing.PositionFilter filter = createFilter(positions, onComparison);
     RecentChange newest = null;
@@ -137,7 +137,7 @@ public final class ConflictWindow {
         cursor.getBuffer(), cursor.getKeyOffset(), cursor.getKeyLength(), cursor.getRevision());
   }
 
-  private void recordMemberChange(ChangeCursor cursor, IndexCatalog catalog) {
+  private void recordEntryChange(ChangeCursor cursor, IndexCatalog catalog) {
     IndexDefinition index = catalog.findById(cursor.getIndexId());
     if (index != null && index.isReady()) {
       int fieldLength = getFirstFieldLength(index, cursor.getBuffer(), cursor.getPositionOffset());

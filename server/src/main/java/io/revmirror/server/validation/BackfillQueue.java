@@ -133,7 +133,7 @@ final class BackfillQueue {
 
   private static boolean mayResolve(ChangeSet commit, IndexViolation violation) {
     return commit.rowChanges().stream().anyMatch(row -> Arrays.equals(row.key(), violation.key()))
-        || commit.memberChanges().stream()
-            .anyMatch(member -> Arrays.equals(member.indexKey(), violation.indexKey()));
+        || commit.entryChanges().stream()
+            .anyMatch(entry -> Arrays.equals(entry.indexKey(), violation.indexKey()));
   }
 }

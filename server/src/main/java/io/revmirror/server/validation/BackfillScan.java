@@ -5,21 +5,21 @@ import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.StoredRow;
-import io.revmirror.server.index.MemberChange;
+import io.revmirror.server.index.IndexEntryChange;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Visits the pending rows of one backfill step, and collects the members that it adds. */
+/** Visits the pending rows of one backfill step, and collects the entries that it adds. */
 final class BackfillScan {
-  /** The row and member bytes after which a step of scale 1 ends. */
+  /** The row and entry bytes after which a step of scale 1 ends. */
   private static final int STEP_BYTES = 64 << 10;
 
-  private final List<MemberChange> memberChanges = new ArrayList<>();
+  private final List<IndexEntryChange> entryChanges = new ArrayList<>();
   private final int maxRowCount;
   private final int maxBytes;
   private long rowBytes;
-  private long memberBytes;
+  private long entryBytes;
   private int rowCount;
   private byte @Nullable [] nextCursor;
 
@@ -42,22 +42,22 @@ final class BackfillScan {
     return nextCursor;
   }
 
-  void addMember(MemberChange change) {
-    memberChanges.add(change);
-    memberBytes +=
+  void addEntry(IndexEntryChange change) {
+    entryChanges.add(change);
+    entryBytes +=
         CommitBudget.CHANGE_OVERHEAD_BYTES + change.indexKey().length + change.key().length;
   }
 
-  List<MemberChange> getMemberChanges() {
-    return memberChanges;
+  List<IndexEntryChange> getEntryChanges() {
+    return entryChanges;
   }
 
-  long getMemberBytes() {
-    return memberBytes;
+  long getEntryBytes() {
+    return entryBytes;
   }
 
   private boolean visitRow(StoredRow row, RowVisitor visitor) {
-    boolean isFull = rowCount++ == maxRowCount || rowBytes + memberBytes >= maxBytes;
+    boolean isFull = rowCount++ == maxRowCount || rowBytes + entryBytes >= maxBytes;
     if (isFull || !visitor.visitRow(row)) {
       nextCursor = row.key();
       return false;

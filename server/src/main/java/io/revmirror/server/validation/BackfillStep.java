@@ -9,7 +9,7 @@ import io.revmirror.engine.model.IndexUpgrade;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.protocol.ErrorCode;
-import io.revmirror.server.index.MemberChange;
+import io.revmirror.server.index.IndexEntryChange;
 import java.util.List;
 
 /**
@@ -55,15 +55,15 @@ public final class BackfillStep {
     }
     try {
       byte[] nextCursor = scan.scanRows(pending, index, this::indexRow);
-      new IndexCounts(pending, scan.getMemberChanges()).checkUniqueIndexes();
+      new IndexCounts(pending, scan.getEntryChanges()).checkUniqueIndexes();
       IndexDefinition advanced =
           nextCursor == null
               ? IndexDefinition.ofReady(index.id(), spec).withUpgrade(index.upgrade())
               : index.withProgress(nextCursor, index.upgrade());
       return new ChangeSet(
-          revision, List.of(), scan.getMemberChanges(), new CatalogChange(null, advanced));
+          revision, List.of(), scan.getEntryChanges(), new CatalogChange(null, advanced));
     } catch (InvalidValueException | CommitException e) {
-      // The engine drops the members of a failed index, so writes need not maintain it.
+      // The engine drops the entries of a failed index, so writes need not maintain it.
       IndexDefinition failed =
           IndexDefinition.ofFailed(index.id(), spec, String.valueOf(e.getMessage()));
       return new ChangeSet(revision, List.of(), List.of(), new CatalogChange(null, failed));
@@ -71,20 +71,20 @@ public final class BackfillStep {
   }
 
   private boolean indexRow(StoredRow row) {
-    long previousBytes = scan.getMemberBytes();
+    long previousBytes = scan.getEntryBytes();
     for (byte[] indexKey : extractor.extractNewKeys(parser.openNewRow(row))) {
-      scan.addMember(new MemberChange(index, indexKey, row.key(), 1));
+      scan.addEntry(new IndexEntryChange(index, indexKey, row.key(), 1));
     }
 
-    long memberBytes = scan.getMemberBytes() - previousBytes;
-    if (memberBytes > maxCommitBytes) {
+    long entryBytes = scan.getEntryBytes() - previousBytes;
+    if (entryBytes > maxCommitBytes) {
       throw new CommitException(
           ErrorCode.COMMIT_TOO_LARGE,
           "the entries of key %s in index %s have %d bytes, limit %d"
               .formatted(
                   Keys.toDisplayString(row.key()),
                   index.spec().name(),
-                  memberBytes,
+                  entryBytes,
                   maxCommitBytes));
     }
     return true;

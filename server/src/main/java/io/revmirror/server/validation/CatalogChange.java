@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one commit does to the index catalog.
  *
- * @param dropped an index to remove with its members
+ * @param dropped an index to remove with its entries
  * @param stored an index to create, or the new state of an existing one
  */
 public record CatalogChange(@Nullable IndexDefinition dropped, @Nullable IndexDefinition stored) {

@@ -6,7 +6,7 @@ import io.revmirror.engine.model.IndexTrees;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.StoredRow;
-import io.revmirror.server.index.MemberChange;
+import io.revmirror.server.index.IndexEntryChange;
 import io.revmirror.server.state.RecentChange;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -23,12 +23,12 @@ import org.jspecify.annotations.Nullable;
 public final class ChangeLayer {
   /** One index's changes, with the running sums of their deltas in position order. */
   private record IndexChanges(SortedPositions positions, int[] sums, int[] nonNullSums) {
-    static IndexChanges of(List<MemberChange> changes) {
-      SortedPositions positions = new SortedPositions(changes, MemberChange::buildPosition);
+    static IndexChanges of(List<IndexEntryChange> changes) {
+      SortedPositions positions = new SortedPositions(changes, IndexEntryChange::buildPosition);
       int[] sums = new int[changes.size() + 1];
       int[] nonNullSums = new int[sums.length];
       for (int rank = 0; rank < changes.size(); rank++) {
-        MemberChange change = changes.get(positions.getChangeIndex(rank));
+        IndexEntryChange change = changes.get(positions.getChangeIndex(rank));
         sums[rank + 1] = sums[rank] + change.delta();
         nonNullSums[rank + 1] = nonNullSums[rank] + (change.hasNullField() ? 0 : change.delta());
       }
@@ -60,7 +60,7 @@ public final class ChangeLayer {
     }
     shadowedIndexes = shadowed.build().toArray();
     changesByIndexId =
-        changes.memberChanges().stream()
+        changes.entryChanges().stream()
             .collect(
                 Collectors.groupingBy(
                     change -> change.index().id(),
@@ -96,21 +96,21 @@ public final class ChangeLayer {
   }
 
   @Nullable RecentChange findChange(int space, KeyRange range) {
-    IndexChanges members = changesByIndexId.get(IndexTrees.getIndexId(space));
+    IndexChanges entries = changesByIndexId.get(IndexTrees.getIndexId(space));
     SortedPositions positions =
-        space == Keys.ROW_SPACE ? keys : members == null ? null : members.positions();
+        space == Keys.ROW_SPACE ? keys : entries == null ? null : entries.positions();
     byte[] position = positions == null ? null : positions.findFirstPosition(range);
     return position == null ? null : new RecentChange(space, position, revision);
   }
 
   long sumDeltas(int indexId, KeyRange range) {
-    IndexChanges members = changesByIndexId.get(IndexTrees.getIndexId(indexId));
-    if (members == null) {
+    IndexChanges entries = changesByIndexId.get(IndexTrees.getIndexId(indexId));
+    if (entries == null) {
       return 0;
     }
-    int[] sums = IndexTrees.isNonNullId(indexId) ? members.nonNullSums() : members.sums();
-    return (long) sums[members.positions().findEndRank(range)]
-        - sums[members.positions().findStartRank(range)];
+    int[] sums = IndexTrees.isNonNullId(indexId) ? entries.nonNullSums() : entries.sums();
+    return (long) sums[entries.positions().findEndRank(range)]
+        - sums[entries.positions().findStartRank(range)];
   }
 
   /** Returns the rows of {@code base} after this commit. */

@@ -4,7 +4,7 @@ import io.revmirror.engine.batch.ChangeBatchBuilder;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.protocol.commit.ReadRange;
-import io.revmirror.server.index.MemberChange;
+import io.revmirror.server.index.IndexEntryChange;
 import io.revmirror.server.state.RangeSet;
 import io.revmirror.server.state.RecentChange;
 import java.util.ArrayList;
@@ -19,18 +19,18 @@ import org.jspecify.annotations.Nullable;
 public record ChangeSet(
     long revision,
     List<RowChange> rowChanges,
-    List<MemberChange> memberChanges,
+    List<IndexEntryChange> entryChanges,
     CatalogChange catalogChange,
-    MemberUpdates memberUpdates,
+    IndexEntryUpdates entryUpdates,
     @Nullable ChangeLayer layer) {
   public static final ChangeSet EMPTY = new ChangeSet(0, List.of(), List.of(), CatalogChange.NONE);
 
   public ChangeSet(
       long revision,
       List<RowChange> rowChanges,
-      List<MemberChange> memberChanges,
+      List<IndexEntryChange> entryChanges,
       CatalogChange catalogChange) {
-    this(revision, rowChanges, memberChanges, catalogChange, MemberUpdates.NONE, null);
+    this(revision, rowChanges, entryChanges, catalogChange, IndexEntryUpdates.NONE, null);
   }
 
   /** Tests one position of a {@linkplain ReadRange space}. */
@@ -46,12 +46,12 @@ public record ChangeSet(
         return true;
       }
     }
-    for (MemberChange change : memberChanges) {
+    for (IndexEntryChange change : entryChanges) {
       if (predicate.matches(change.index().id(), change.buildPosition())) {
         return true;
       }
     }
-    for (MemberUpdates.Update update : memberUpdates.getUpdates()) {
+    for (IndexEntryUpdates.Update update : entryUpdates.getUpdates()) {
       if (predicate.matches(ReadRange.getUpdateSpace(update.index().id()), update.position())) {
         return true;
       }
@@ -91,7 +91,7 @@ public record ChangeSet(
   }
 
   boolean changesUniqueIndex() {
-    for (MemberChange change : memberChanges) {
+    for (IndexEntryChange change : entryChanges) {
       if (change.index().spec().unique()) {
         return true;
       }
@@ -108,16 +108,16 @@ public record ChangeSet(
     return new ChangeSet(
         newRevision,
         renumbered,
-        memberChanges,
+        entryChanges,
         catalogChange,
-        memberUpdates,
+        entryUpdates,
         layer == null ? null : layer.withRevision(newRevision, renumbered));
   }
 
-  /** Encodes the changes in the order that keeps every index member's row and tree present. */
+  /** Encodes the changes in the order that keeps every index entry's row and tree present. */
   public void writeTo(ChangeBatchBuilder builder) {
     catalogChange.writeTo(builder);
-    for (MemberChange change : memberChanges) {
+    for (IndexEntryChange change : entryChanges) {
       if (change.delta() < 0) {
         builder.removeIndexMember(change.getTreeId(), change.indexKey(), change.key());
       }
@@ -125,7 +125,7 @@ public record ChangeSet(
     for (RowChange change : rowChanges) {
       change.writeTo(builder);
     }
-    for (MemberChange change : memberChanges) {
+    for (IndexEntryChange change : entryChanges) {
       if (change.delta() > 0) {
         builder.addIndexMember(change.getTreeId(), change.indexKey(), change.key());
       }

@@ -12,7 +12,7 @@ import io.revmirror.engine.model.StoredRow;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.commit.Write;
 import io.revmirror.server.index.IndexDeriver;
-import io.revmirror.server.index.MemberChange;
+import io.revmirror.server.index.IndexEntryChange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -177,31 +177,31 @@ public final class CommitDraft implements RowReader {
       budget.raiseLimitToMaximum();
     }
     List<RowChange> rowChanges = new ArrayList<>(replacedRows.size());
-    List<MemberChange> memberChanges = new ArrayList<>();
-    Consumer<MemberChange> sink =
+    List<IndexEntryChange> entryChanges = new ArrayList<>();
+    Consumer<IndexEntryChange> sink =
         change -> {
           chargeChange(change.indexKey().length + change.key().length);
-          memberChanges.add(change);
+          entryChanges.add(change);
         };
-    MemberUpdates updates = new MemberUpdates();
-    Consumer<MemberChange> updateSink = update -> updates.addUpdate(update, meter);
+    IndexEntryUpdates updates = new IndexEntryUpdates();
+    Consumer<IndexEntryChange> updateSink = update -> updates.addUpdate(update, meter);
     for (RowChange replaced : replacedRows) {
       StoredRow newRow = rows.getRow(replaced.key());
       rowChanges.add(replaced.replaceRow(newRow));
       if (newRow != null || replaced.row() != null) {
-        deriveMemberChanges(replaced, newRow, sink, updateSink);
+        deriveEntryChanges(replaced, newRow, sink, updateSink);
       }
     }
     rowChanges.addAll(rangeDeletions);
     return new ChangeSet(
-        commitRevision, rowChanges, memberChanges, CatalogChange.NONE, updates, null);
+        commitRevision, rowChanges, entryChanges, CatalogChange.NONE, updates, null);
   }
 
-  private void deriveMemberChanges(
+  private void deriveEntryChanges(
       RowChange replaced,
       @Nullable StoredRow newRow,
-      Consumer<MemberChange> sink,
-      Consumer<MemberChange> updateSink) {
+      Consumer<IndexEntryChange> sink,
+      Consumer<IndexEntryChange> updateSink) {
 
     meter.chargeParsing(
         getValueBytes(replaced.row()) + getValueBytes(newRow),

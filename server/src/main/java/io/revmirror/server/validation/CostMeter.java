@@ -2,7 +2,7 @@ package io.revmirror.server.validation;
 
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.protocol.commit.CommitRequest;
-import io.revmirror.server.index.MemberChange;
+import io.revmirror.server.index.IndexEntryChange;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +56,7 @@ public final class CostMeter {
       StoredRow row = change.row();
       meter.chargeChange(change.key().length + (row == null ? 0 : row.value().length));
     }
-    for (MemberChange change : changes.memberChanges()) {
+    for (IndexEntryChange change : changes.entryChanges()) {
       meter.chargeChange(change.indexKey().length + change.key().length);
     }
     return meter.costNanos + (changes.catalogChange().isEmpty() ? 0 : CATALOG_CHANGE_NANOS);

@@ -6,7 +6,7 @@ import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.protocol.commit.ReadRange;
-import io.revmirror.server.index.MemberChange;
+import io.revmirror.server.index.IndexEntryChange;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -36,7 +36,7 @@ final class Dependencies {
         return true;
       }
     }
-    for (MemberChange change : commit.memberChanges()) {
+    for (IndexEntryChange change : commit.entryChanges()) {
       if (ranges.containsPosition(change.index().id(), change.buildPosition())) {
         return true;
       }

@@ -66,9 +66,9 @@ public final class Evaluation {
     return new ChangeSet(
         changes.revision(),
         changes.rowChanges(),
-        changes.memberChanges(),
+        changes.entryChanges(),
         changes.catalogChange(),
-        changes.memberUpdates(),
+        changes.entryUpdates(),
         new ChangeLayer(changes, snapshot.getChanges().getRows()));
   }
 
@@ -83,7 +83,7 @@ public final class Evaluation {
       if (dependencies.isChangedBy(commit)) {
         return Validity.OUTDATED;
       }
-      checkedCount += commit.rowChanges().size() + commit.memberChanges().size();
+      checkedCount += commit.rowChanges().size() + commit.entryChanges().size();
     }
     return laterCommits.isEmpty() ? Validity.CURRENT : Validity.UNDECIDED;
   }

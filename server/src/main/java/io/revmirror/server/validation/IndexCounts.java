@@ -7,37 +7,37 @@ import io.revmirror.engine.model.IndexTrees;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.protocol.ErrorCode;
-import io.revmirror.server.index.MemberChange;
+import io.revmirror.server.index.IndexEntryChange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Member counts as they would be after one more commit. */
+/** Entry counts as they would be after one more commit. */
 final class IndexCounts {
   private final PendingState pending;
-  private final List<MemberChange> changes;
+  private final List<IndexEntryChange> changes;
 
   /** Built on first use, because most commits have no unique index and no count guard. */
-  private @Nullable MemberOverlay overlay;
+  private @Nullable IndexEntryOverlay overlay;
 
-  IndexCounts(PendingState pending, List<MemberChange> changes) {
+  IndexCounts(PendingState pending, List<IndexEntryChange> changes) {
     this.pending = pending;
     this.changes = changes;
   }
 
-  long countMembers(int indexId, KeyRange positions) {
+  long countEntries(int indexId, KeyRange positions) {
     if (overlay == null) {
-      overlay = new MemberOverlay();
-      for (MemberChange change : changes) {
+      overlay = new IndexEntryOverlay();
+      for (IndexEntryChange change : changes) {
         overlay.addChange(change, pending.getRevision() + 1);
       }
     }
-    return pending.countMembers(indexId, positions)
+    return pending.countEntries(indexId, positions)
         + overlay.sumDeltas(indexId, positions, pending.getMeter());
   }
 
   /** Checks only the final state, so rows may swap their values within one commit. */
   void checkUniqueIndexes() {
-    for (MemberChange change : changes) {
+    for (IndexEntryChange change : changes) {
       if (isDuplicate(change)) {
         throw new CommitException(ErrorCode.UNIQUE_VIOLATION, describeDuplicate(change));
       }
@@ -45,16 +45,16 @@ final class IndexCounts {
   }
 
   /** Returns whether a row joins another in a unique entry. Entries with a null are not unique. */
-  boolean isDuplicate(MemberChange change) {
+  boolean isDuplicate(IndexEntryChange change) {
     IndexDefinition index = change.index();
     return index.spec().unique()
         && change.delta() > 0
         && !change.hasNullField()
-        && countMembers(IndexTrees.getNonNullId(index.id()), KeyRange.ofPrefix(change.indexKey()))
+        && countEntries(IndexTrees.getNonNullId(index.id()), KeyRange.ofPrefix(change.indexKey()))
             > 1;
   }
 
-  static String describeDuplicate(MemberChange change) {
+  static String describeDuplicate(IndexEntryChange change) {
     IndexSpec spec = change.index().spec();
     return "key %s shares entry %s of unique index %s with another row"
         .formatted(

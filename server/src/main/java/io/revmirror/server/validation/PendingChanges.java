@@ -3,7 +3,7 @@ package io.revmirror.server.validation;
 import io.revmirror.engine.RowReader;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
-import io.revmirror.server.index.MemberChange;
+import io.revmirror.server.index.IndexEntryChange;
 import io.revmirror.server.state.RecentChange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class PendingChanges {
   private final ArrayDeque<ChangeSet> commits = new ArrayDeque<>();
   private final List<ChangeLayer> layers = new ArrayList<>();
-  private final MemberOverlay members = new MemberOverlay();
+  private final IndexEntryOverlay entries = new IndexEntryOverlay();
   private final RowOverlay rows;
   private final CostMeter meter;
 
@@ -48,8 +48,8 @@ final class PendingChanges {
     for (RowChange change : commit.rowChanges()) {
       rows.writeRow(change.key(), change.row(), commit.revision());
     }
-    for (MemberChange change : commit.memberChanges()) {
-      members.addChange(change, commit.revision());
+    for (IndexEntryChange change : commit.entryChanges()) {
+      entries.addChange(change, commit.revision());
     }
   }
 
@@ -62,7 +62,7 @@ final class PendingChanges {
     }
     layers.removeIf(layer -> layer.getRevision() <= revision);
     rows.discardThrough(revision);
-    members.discardThrough(revision);
+    entries.discardThrough(revision);
   }
 
   /** Returns the newest change of {@code key} after {@code readRevision}. */
@@ -100,7 +100,7 @@ final class PendingChanges {
   }
 
   long sumDeltas(int indexId, KeyRange positions) {
-    long sum = members.sumDeltas(indexId, positions, meter);
+    long sum = entries.sumDeltas(indexId, positions, meter);
     for (ChangeLayer layer : layers) {
       sum += layer.sumDeltas(indexId, positions);
     }

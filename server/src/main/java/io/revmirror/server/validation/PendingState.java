@@ -13,7 +13,7 @@ import io.revmirror.engine.model.KeyRange;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.read.SkippedRange;
 import io.revmirror.server.index.IndexDeriver;
-import io.revmirror.server.index.MemberChange;
+import io.revmirror.server.index.IndexEntryChange;
 import io.revmirror.server.state.ConflictWindow;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PendingState {
   /** Several times what the unpublished batches can hold. */
-  private static final int MEMBER_WINDOW_BYTES = 16 << 20;
+  private static final int ENTRY_WINDOW_BYTES = 16 << 20;
 
   private final Engine engine;
   private final CostMeter meter = new CostMeter(Long.MAX_VALUE);
@@ -41,8 +41,8 @@ public final class PendingState {
   private final @Nullable Dependencies dependencies;
 
   private final BackfillQueue backfillQueue;
-  private final MemberUpdateWindow updateWindow;
-  private final ConflictWindow memberWindow;
+  private final IndexEntryUpdateWindow updateWindow;
+  private final ConflictWindow entryWindow;
   private final RemovalWindow removalWindow = new RemovalWindow();
   private IndexCatalog catalog;
   private long catalogRevision;
@@ -65,8 +65,8 @@ public final class PendingState {
     this.catalogRevision = engine.getRevision();
     this.deriver = new IndexDeriver(catalog);
     this.backfillQueue = new BackfillQueue(catalog);
-    this.updateWindow = new MemberUpdateWindow(engine.getRevision());
-    this.memberWindow = new ConflictWindow(MEMBER_WINDOW_BYTES, engine.getRevision());
+    this.updateWindow = new IndexEntryUpdateWindow(engine.getRevision());
+    this.entryWindow = new ConflictWindow(ENTRY_WINDOW_BYTES, engine.getRevision());
   }
 
   private PendingState(PendingState source, EngineView view, Dependencies dependencies) {
@@ -79,7 +79,7 @@ public final class PendingState {
     this.catalogRevision = source.catalogRevision;
     this.deriver = source.deriver;
     this.updateWindow = source.updateWindow;
-    this.memberWindow = source.memberWindow;
+    this.entryWindow = source.entryWindow;
     this.backfillQueue = source.backfillQueue.createSnapshot();
 
     this.writeRestriction = source.writeRestriction;
@@ -151,8 +151,8 @@ public final class PendingState {
     updateWindow.recordCommit(commit);
     removalWindow.recordCommit(commit);
     if (commit.layer() == null) {
-      for (MemberChange change : commit.memberChanges()) {
-        memberWindow.recordPosition(change.index(), change.buildPosition(), commit.revision());
+      for (IndexEntryChange change : commit.entryChanges()) {
+        entryWindow.recordPosition(change.index(), change.buildPosition(), commit.revision());
       }
     }
     commitObserver.accept(commit);
@@ -191,7 +191,7 @@ public final class PendingState {
   }
 
   /**
-   * Returns the result of {@code reader}, the only scope in which rows and member counts are
+   * Returns the result of {@code reader}, the only scope in which rows and entry counts are
    * readable. It runs again if the engine expires its view, so it must have no side effect.
    */
   public <T> T readState(Supplier<T> reader) {
@@ -221,7 +221,7 @@ public final class PendingState {
   /** Throws a {@link CommitException} if {@code commit} would violate a unique index. */
   public void checkUniqueIndexes(ChangeSet commit) {
     requireIndexableRows(commit);
-    new IndexCounts(this, commit.memberChanges()).checkUniqueIndexes();
+    new IndexCounts(this, commit.entryChanges()).checkUniqueIndexes();
   }
 
   /** Returns whether {@code commit} would outdate a repeated {@link Evaluation}. */
@@ -248,13 +248,13 @@ public final class PendingState {
     return rows;
   }
 
-  MemberUpdateWindow getUpdateWindow() {
+  IndexEntryUpdateWindow getUpdateWindow() {
     return updateWindow;
   }
 
-  /** Returns the member changes of this leader's commits, except for those with a layer. */
-  ConflictWindow getMemberWindow() {
-    return memberWindow;
+  /** Returns the entry changes of this leader's commits, except for those with a layer. */
+  ConflictWindow getEntryWindow() {
+    return entryWindow;
   }
 
   RemovalWindow getRemovalWindow() {
@@ -265,7 +265,7 @@ public final class PendingState {
     return changes;
   }
 
-  long countMembers(int indexId, KeyRange positions) {
+  long countEntries(int indexId, KeyRange positions) {
     meter.chargeTreeSearch();
     if (dependencies != null) {
       dependencies.addRange(IndexTrees.getIndexId(indexId), positions);

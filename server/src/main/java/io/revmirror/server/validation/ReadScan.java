@@ -28,7 +28,7 @@ public final class ReadScan {
   private final Changes initialChanges;
   private final long initialRevision;
   private SortedReads reads = new SortedReads(Map.of());
-  private boolean hasScannedMembers;
+  private boolean hasScannedEntries;
   private @Nullable RecentChange newestChange;
 
   /** Captures the changes so far, on the core loop. */
@@ -44,10 +44,10 @@ public final class ReadScan {
   public void searchInitialChanges(PendingState snapshot) {
     snapshot.getMeter().chargeValidation(request);
     reads = SortedReads.of(request.readRanges(), request.readKeys());
-    MemberScan memberScan = MemberScan.scanIfNeeded(snapshot, request);
-    if (memberScan != null) {
-      hasScannedMembers = true;
-      newestChange = memberScan.getNewestUpdate();
+    IndexEntryScan entryScan = IndexEntryScan.scanIfNeeded(snapshot, request);
+    if (entryScan != null) {
+      hasScannedEntries = true;
+      newestChange = entryScan.getNewestUpdate();
     }
     searchChanges(initialChanges);
   }
@@ -64,9 +64,9 @@ public final class ReadScan {
     return reads.rangesBySpace().keySet();
   }
 
-  /** Returns the revision that the {@link MemberUpdateWindow} must cover. */
+  /** Returns the revision that the {@link IndexEntryUpdateWindow} must cover. */
   long getUpdateRevision() {
-    return hasScannedMembers ? initialRevision : request.readRevision();
+    return hasScannedEntries ? initialRevision : request.readRevision();
   }
 
   /** Completes the search on the core loop, and returns the newest change of what was read. */

@@ -114,7 +114,7 @@ public final class ReadValidator {
                 .findUpdate(
                     requireUpdates(space, readRevision), ranges, readRevision, onComparison);
       } else {
-        change = findMemberChange(space, ranges, readRevision, windows, onComparison);
+        change = findEntryChange(space, ranges, readRevision, windows, onComparison);
       }
       newest = RecentChange.selectLater(newest, change);
     }
@@ -259,7 +259,7 @@ public final class ReadValidator {
         "readRevision " + readRevision + " precedes the conflict window");
   }
 
-  private @Nullable RecentChange findMemberChange(
+  private @Nullable RecentChange findEntryChange(
       int indexId,
       RangeSet positions,
       long readRevision,
@@ -267,19 +267,18 @@ public final class ReadValidator {
       Runnable onComparison) {
 
     IndexDefinition index = pending.requireReadyIndex(indexId);
-    ConflictWindow accepted = pending.getMemberWindow();
+    ConflictWindow accepted = pending.getEntryWindow();
     long coveredRevision = Math.max(readRevision, pending.getPublishedRevision());
     if (coveredRevision < accepted.getFloorRevision()) {
       throw createTooOldFailure(readRevision);
     }
-    RecentChange newest =
-        accepted.findMemberChange(index, positions, coveredRevision, onComparison);
+    RecentChange newest = accepted.findEntryChange(index, positions, coveredRevision, onComparison);
     for (KeyRange range : positions.getRanges()) {
       RecentChange change = pending.getChanges().findLayerChange(indexId, range, readRevision);
       newest = RecentChange.selectLater(newest, change);
     }
     for (ConflictWindow window : windows) {
-      RecentChange change = window.findMemberChange(index, positions, readRevision, onComparison);
+      RecentChange change = window.findEntryChange(index, positions, readRevision, onComparison);
       newest = RecentChange.selectLater(newest, change);
     }
     return newest;

@@ -2,14 +2,14 @@ package io.revmirror.server.validation;
 
 import io.revmirror.engine.model.Keys;
 import io.revmirror.protocol.commit.CommitRequest;
-import io.revmirror.server.index.MemberChange;
+import io.revmirror.server.index.IndexEntryChange;
 import io.revmirror.server.state.RecentChange;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 
 /**
- * The rows and index members that the recent commits of one leader removed. It proves that the
+ * The rows and index entries that the recent commits of one leader removed. It proves that the
  * ranges of a request with {@link CommitRequest#validatesOnlyRemovals} need no validation. It
  * records nothing before the first such request. Only the core loop uses it.
  */
@@ -35,7 +35,7 @@ final class RemovalWindow {
         addRemoval(new RecentChange(Keys.ROW_SPACE, change.key(), revision));
       }
     }
-    for (MemberChange change : commit.memberChanges()) {
+    for (IndexEntryChange change : commit.entryChanges()) {
       if (revision <= floorRevision) {
         return;
       }

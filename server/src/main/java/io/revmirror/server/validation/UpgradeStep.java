@@ -10,14 +10,14 @@ import io.revmirror.engine.model.IndexUpgrade.Phase;
 import io.revmirror.engine.model.IndexViolation;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.server.index.IndexDeriver;
-import io.revmirror.server.index.MemberChange;
+import io.revmirror.server.index.IndexEntryChange;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * The {@link BackfillStep} of a ready index that an earlier version built. It adds the entries that
  * the legacy rules or those of 0.4.0 omitted, then lists the rows that violate the index. It never
- * removes a row or a member.
+ * removes a row or an entry.
  */
 final class UpgradeStep {
   private final PendingState pending;
@@ -61,14 +61,14 @@ final class UpgradeStep {
     return new ChangeSet(
         pending.getRevision() + 1,
         List.of(),
-        scan.getMemberChanges(),
+        scan.getEntryChanges(),
         new CatalogChange(null, advanced));
   }
 
   private IndexDefinition repairRows() {
     byte[] nextCursor = scan.scanRows(pending, index, this::repairRow);
-    IndexCounts counts = new IndexCounts(pending, scan.getMemberChanges());
-    needsCheck = needsCheck || scan.getMemberChanges().stream().anyMatch(counts::isDuplicate);
+    IndexCounts counts = new IndexCounts(pending, scan.getEntryChanges());
+    needsCheck = needsCheck || scan.getEntryChanges().stream().anyMatch(counts::isDuplicate);
     if (nextCursor != null) {
       return advanceTo(index.upgrade().phase(), nextCursor);
     }
@@ -90,7 +90,7 @@ final class UpgradeStep {
           extractor.extractStoredKeys(parsed),
           row.key(),
           1,
-          scan::addMember);
+          scan::addEntry);
     } catch (InvalidValueException e) {
       needsCheck = true;
     }
@@ -124,13 +124,13 @@ final class UpgradeStep {
     }
     try {
       extractor.extractRepairedKeys(parser.openIndexedRow(row)).stream()
-          .map(indexKey -> new MemberChange(index, indexKey, row.key(), 1))
+          .map(indexKey -> new IndexEntryChange(index, indexKey, row.key(), 1))
           .filter(new IndexCounts(pending, List.of())::isDuplicate)
           .findFirst()
           .map(
-              member ->
+              entry ->
                   new IndexViolation(
-                      row.key(), member.indexKey(), IndexCounts.describeDuplicate(member)))
+                      row.key(), entry.indexKey(), IndexCounts.describeDuplicate(entry)))
           .ifPresent(violations::add);
     } catch (InvalidValueException e) {
       violations.add(new IndexViolation(row.key(), new byte[0], String.valueOf(e.getMessage())));

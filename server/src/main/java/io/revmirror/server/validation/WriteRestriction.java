@@ -1,7 +1,7 @@
 package io.revmirror.server.validation;
 
 import io.revmirror.protocol.ErrorCode;
-import io.revmirror.server.index.MemberChange;
+import io.revmirror.server.index.IndexEntryChange;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +34,7 @@ public record WriteRestriction(
   /** About what a row occupies beyond its key and value. */
   private static final int ROW_OVERHEAD_BYTES = 48;
 
-  private static final int MEMBER_OVERHEAD_BYTES = 8;
+  private static final int ENTRY_OVERHEAD_BYTES = 8;
   private static final int LOGGED_DELETE_OVERHEAD_BYTES = 4;
 
   /** The headers and the author of a commit that has a log entry of its own. */
@@ -141,8 +141,8 @@ public record WriteRestriction(
       logBytes +=
           Math.max(change.key().length, RowChange.getDataBytes(change.row())) + rowOverheadBytes;
     }
-    for (MemberChange change : commit.memberChanges()) {
-      logBytes += change.indexKey().length + change.key().length + MEMBER_OVERHEAD_BYTES;
+    for (IndexEntryChange change : commit.entryChanges()) {
+      logBytes += change.indexKey().length + change.key().length + ENTRY_OVERHEAD_BYTES;
     }
     return logBytes;
   }
@@ -171,8 +171,8 @@ public record WriteRestriction(
       hasDelete |= change.row() == null;
       growthBytes += change.growthBytes() + (long) addedRowCount * ROW_OVERHEAD_BYTES;
     }
-    for (MemberChange change : commit.memberChanges()) {
-      growthBytes += (long) change.delta() * (change.indexKey().length + MEMBER_OVERHEAD_BYTES);
+    for (IndexEntryChange change : commit.entryChanges()) {
+      growthBytes += (long) change.delta() * (change.indexKey().length + ENTRY_OVERHEAD_BYTES);
     }
     boolean isSmallUpdate =
         createdRowCount <= (hasDelete ? 1 : 0)

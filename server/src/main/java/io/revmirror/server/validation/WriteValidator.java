@@ -58,7 +58,7 @@ public final class WriteValidator {
         prepared != null
             ? prepared.changes().withRevision(pending.getRevision() + 1)
             : executeWrites(writes);
-    IndexCounts counts = new IndexCounts(pending, changes.memberChanges());
+    IndexCounts counts = new IndexCounts(pending, changes.entryChanges());
     counts.checkUniqueIndexes();
     checkCountGuards(countGuards, counts);
     return changes;
@@ -146,13 +146,13 @@ public final class WriteValidator {
   private void checkCount(
       IndexCounts counts, int indexId, KeyRange range, long minimum, long maximum) {
     IndexDefinition index = pending.requireReadyIndex(indexId);
-    long memberCount = counts.countMembers(indexId, range);
-    if (memberCount < minimum || memberCount > maximum) {
-      String expected = memberCount < minimum ? "at least " + minimum : "at most " + maximum;
+    long entryCount = counts.countEntries(indexId, range);
+    if (entryCount < minimum || entryCount > maximum) {
+      String expected = entryCount < minimum ? "at least " + minimum : "at most " + maximum;
       throw new CommitException(
           ErrorCode.GUARD_FAILED,
           "index %s would have %d members in %s, expected %s"
-              .formatted(index.spec().name(), memberCount, range, expected));
+              .formatted(index.spec().name(), entryCount, range, expected));
     }
   }
 }

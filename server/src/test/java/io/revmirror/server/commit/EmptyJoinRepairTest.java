@@ -20,8 +20,8 @@ import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.commit.Guard;
 import io.revmirror.protocol.commit.Write;
+import io.revmirror.server.index.IndexEntryChange;
 import io.revmirror.server.index.IndexVerifier;
-import io.revmirror.server.index.MemberChange;
 import io.revmirror.server.state.BatchMark;
 import io.revmirror.server.state.BatchMetadata;
 import io.revmirror.server.validation.CatalogChange;
@@ -183,7 +183,8 @@ class EmptyJoinRepairTest {
           new RowParser(List.of(BY_USER))
               .openNewRow(new StoredRow(key, value, revision, revision, 1));
       for (byte[] indexKey : new IndexKeyExtractor(index).extractNewKeys(row)) {
-        batch.addIndexMember(new MemberChange(index, indexKey, key, 1).getTreeId(), indexKey, key);
+        batch.addIndexMember(
+            new IndexEntryChange(index, indexKey, key, 1).getTreeId(), indexKey, key);
       }
     }
     leader.inheritBatch(

@@ -1,7 +1,7 @@
 package io.revmirror.client.internal.transaction;
 
 import io.revmirror.client.internal.read.RowSource;
-import io.revmirror.client.internal.transaction.SpaceOverlay.Member;
+import io.revmirror.client.internal.transaction.SpaceOverlay.IndexEntry;
 import io.revmirror.engine.IndexMemberVisitor;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
@@ -13,7 +13,7 @@ import java.util.Queue;
 import java.util.function.Predicate;
 
 /**
- * One scan of a {@link SpaceOverlay}. It merges written and stored members, and retains no stored
+ * One scan of a {@link SpaceOverlay}. It merges written and stored entries, and retains no stored
  * one.
  */
 final class OverlayScan {
@@ -22,32 +22,32 @@ final class OverlayScan {
   private final KeyRange range;
   private final boolean reverse;
   private final Comparator<byte[]> order;
-  private final Queue<Member> addedMembers;
+  private final Queue<IndexEntry> addedEntries;
   private final Predicate<byte[]> isWrittenKey;
   private final RangeUnion hiddenRanges;
   private final IndexMemberVisitor visitor;
 
-  /** The part of {@code range} after the last stored member. */
+  /** The part of {@code range} after the last stored entry. */
   private KeyRange remainingRange;
 
-  /** The part of {@code range} after the last stored member that is not hidden. */
+  /** The part of {@code range} after the last stored entry that is not hidden. */
   private KeyRange gapRange;
 
   private long remainingCount;
-  private long pageMemberCount;
+  private long pageEntryCount;
 
-  /** {@code addedMembers} are in scan order. The scan skips and extends {@code hiddenRanges}. */
+  /** {@code addedEntries} are in scan order. The scan skips and extends {@code hiddenRanges}. */
   OverlayScan(
       KeyRange range,
       boolean reverse,
       long limit,
-      List<Member> addedMembers,
+      List<IndexEntry> addedEntries,
       Predicate<byte[]> isWrittenKey,
       RangeUnion hiddenRanges,
       IndexMemberVisitor visitor) {
     this.range = range;
     this.reverse = reverse;
-    this.addedMembers = new ArrayDeque<>(addedMembers);
+    this.addedEntries = new ArrayDeque<>(addedEntries);
     this.isWrittenKey = isWrittenKey;
     this.hiddenRanges = hiddenRanges;
     this.visitor = visitor;
@@ -57,42 +57,41 @@ final class OverlayScan {
     remainingCount = limit;
   }
 
-  /** Scans {@code base} in growing pages, since one written row can hide any number of members. */
-  void mergeMembers(RowSource base, int space, boolean keysOnly) {
+  /** Scans {@code base} in growing pages, since one written row can hide any number of entries. */
+  void mergeEntries(RowSource base, int space, boolean keysOnly) {
     long firstPageLimit = Math.min(remainingCount, MAX_FIRST_PAGE_SIZE);
     long pageLimit = 0;
-    while (remainingCount > 0 && pageMemberCount == pageLimit) {
+    while (remainingCount > 0 && pageEntryCount == pageLimit) {
       KeyRange pageRange = hiddenRanges.skipLeadingPart(remainingRange, reverse);
       pageLimit =
           pageLimit > 0 && pageRange.equals(remainingRange) ? 2 * pageLimit : firstPageLimit;
-      pageMemberCount = 0;
-      base.scanMembers(space, pageRange, reverse, pageLimit, keysOnly, this::visitStoredMember);
+      pageEntryCount = 0;
+      base.scanMembers(space, pageRange, reverse, pageLimit, keysOnly, this::visitStoredEntry);
     }
-    addedMembers.forEach(this::visitMember);
+    addedEntries.forEach(this::visitMember);
   }
 
-  private boolean visitStoredMember(byte[] indexKey, StoredRow row) {
-    pageMemberCount++;
-    Member member = new Member(indexKey, row);
-    byte[] position = member.getPosition();
+  private boolean visitStoredEntry(byte[] indexKey, StoredRow row) {
+    pageEntryCount++;
+    IndexEntry entry = new IndexEntry(indexKey, row);
+    byte[] position = entry.getPosition();
     remainingRange = range.getRemainingRange(position, reverse);
     if (isWrittenKey.test(row.key())) {
       hiddenRanges.addRange(gapRange.getConsumedRange(position, reverse));
     } else {
       gapRange = remainingRange;
-      while (!addedMembers.isEmpty()
-          && order.compare(addedMembers.element().getPosition(), position) < 0) {
-        visitMember(addedMembers.remove());
+      while (!addedEntries.isEmpty()
+          && order.compare(addedEntries.element().getPosition(), position) < 0) {
+        visitMember(addedEntries.remove());
       }
-      visitMember(member);
+      visitMember(entry);
     }
     return remainingCount > 0;
   }
 
-  private void visitMember(Member member) {
+  private void visitMember(IndexEntry entry) {
     if (remainingCount > 0) {
-      remainingCount =
-          visitor.visitMember(member.indexKey(), member.row()) ? remainingCount - 1 : 0;
+      remainingCount = visitor.visitMember(entry.indexKey(), entry.row()) ? remainingCount - 1 : 0;
     }
   }
 }

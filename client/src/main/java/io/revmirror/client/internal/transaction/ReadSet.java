@@ -21,7 +21,7 @@ final class ReadSet {
   /** Omits the empty key, which no row has and every range deletion writes. */
   private static final KeyRange ROW_KEYS = new KeyRange(new byte[1], null);
 
-  /** No index member has this position, so it conflicts only with a change of the whole index. */
+  /** No index entry has this position, so it conflicts only with a change of the whole index. */
   private static final KeyRange UNUSED_POSITION = KeyRange.ofKey(new byte[0]);
 
   private final NavigableSet<byte[]> keys = new TreeSet<>(Keys.ORDER);
@@ -47,11 +47,11 @@ final class ReadSet {
 
   /** Adds the unwritten rows of {@code scan}, which are all stored rows at {@code positions}. */
   void addIndexedRows(int indexId, ScanSummary scan, List<KeyRange> positions) {
-    if (listedRowCount + scan.getMemberCount() > MAX_LISTED_ROW_COUNT) {
+    if (listedRowCount + scan.getEntryCount() > MAX_LISTED_ROW_COUNT) {
       positions.forEach(range -> addRange(ReadRange.getUpdateSpace(indexId), range));
       return;
     }
-    listedRowCount += scan.getMemberCount();
+    listedRowCount += scan.getEntryCount();
     keys.addAll(scan.getFirstStoredKeys());
   }
 

@@ -5,13 +5,13 @@ import io.revmirror.engine.model.Keys;
 import java.util.ArrayList;
 import java.util.List;
 
-/** What a {@link ReadSet} needs to know about the members of one scan, in constant space. */
+/** What a {@link ReadSet} needs to know about the entries of one scan, in constant space. */
 final class ScanSummary {
   private final boolean reverse;
   private final long limit;
   private final List<byte[]> firstStoredKeys = new ArrayList<>();
   private KeyRange consumedRange;
-  private long memberCount;
+  private long entryCount;
 
   ScanSummary(KeyRange range, boolean reverse, long limit) {
     this.consumedRange = range;
@@ -19,12 +19,12 @@ final class ScanSummary {
     this.limit = limit;
   }
 
-  /** Adds the next member. A {@code modRevision} of 0 marks a row that the attempt has written. */
-  void addMember(byte[] indexKey, byte[] key, long modRevision) {
-    if (++memberCount <= ReadSet.MAX_LISTED_ROW_COUNT && modRevision != 0) {
+  /** Adds the next entry. A {@code modRevision} of 0 marks a row that the attempt has written. */
+  void addEntry(byte[] indexKey, byte[] key, long modRevision) {
+    if (++entryCount <= ReadSet.MAX_LISTED_ROW_COUNT && modRevision != 0) {
       firstStoredKeys.add(key.clone());
     }
-    if (memberCount == limit) {
+    if (entryCount == limit) {
       consumedRange = consumedRange.getConsumedRange(Keys.concat(indexKey, key), reverse);
     }
   }
@@ -34,11 +34,11 @@ final class ScanSummary {
     return consumedRange;
   }
 
-  long getMemberCount() {
-    return memberCount;
+  long getEntryCount() {
+    return entryCount;
   }
 
-  /** Returns the unwritten rows among the first {@link ReadSet#MAX_LISTED_ROW_COUNT} members. */
+  /** Returns the unwritten rows among the first {@link ReadSet#MAX_LISTED_ROW_COUNT} entries. */
   List<byte[]> getFirstStoredKeys() {
     return firstStoredKeys;
   }

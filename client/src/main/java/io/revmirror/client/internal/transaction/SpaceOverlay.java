@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class SpaceOverlay {
 
   /** A row at one position of the space. */
-  record Member(byte[] indexKey, StoredRow row) {
+  record IndexEntry(byte[] indexKey, StoredRow row) {
     byte[] getPosition() {
       return Keys.concat(indexKey, row.key());
     }
@@ -50,12 +50,12 @@ final class SpaceOverlay {
   private final RowSource base;
   private final WrittenRows writtenRows;
 
-  /** The members that written rows contribute, by position. */
-  private final NavigableMap<byte[], Member> addedMembers = new TreeMap<>(Keys.ORDER);
+  /** The entries that written rows contribute, by position. */
+  private final NavigableMap<byte[], IndexEntry> addedEntries = new TreeMap<>(Keys.ORDER);
 
-  private final Map<byte[], List<Member>> addedMembersByKey = new TreeMap<>(Keys.ORDER);
+  private final Map<byte[], List<IndexEntry>> addedEntriesByKey = new TreeMap<>(Keys.ORDER);
 
-  /** Scanned ranges in which every member of {@code base} belongs to a written row. */
+  /** Scanned ranges in which every entry of {@code base} belongs to a written row. */
   private RangeUnion hiddenRanges = new RangeUnion();
 
   // Every position that a write has added to the space or removed from it.
@@ -95,7 +95,7 @@ final class SpaceOverlay {
     }
   }
 
-  /** Applies the increments that may decide which members {@code range} has. */
+  /** Applies the increments that may decide which entries {@code range} has. */
   void applyRelevantIncrements(KeyRange range) {
     if (space == Keys.ROW_SPACE) {
       incrementApplier.accept(range);
@@ -111,14 +111,14 @@ final class SpaceOverlay {
   }
 
   /**
-   * Visits the members as of this call, whatever {@code visitor} writes. Unless {@code keysOnly} is
+   * Visits the entries as of this call, whatever {@code visitor} writes. Unless {@code keysOnly} is
    * set, their rows include their other increments too.
    */
   void scanMembers(
       KeyRange range, boolean reverse, long limit, boolean keysOnly, IndexMemberVisitor visitor) {
     if (!keysOnly && space != Keys.ROW_SPACE && writtenRows.hasDeferredIncrement(coveredKeys)) {
       // With values, because a remote view then caches the rows that the increments read.
-      mergeMembers(
+      mergeEntries(
           range,
           reverse,
           limit,
@@ -128,12 +128,12 @@ final class SpaceOverlay {
             return true;
           });
     }
-    mergeMembers(range, reverse, limit, keysOnly, visitor);
+    mergeEntries(range, reverse, limit, keysOnly, visitor);
   }
 
-  private void mergeMembers(
+  private void mergeEntries(
       KeyRange range, boolean reverse, long limit, boolean keysOnly, IndexMemberVisitor visitor) {
-    List<Member> addedCopies = copyAddedMembers(range, reverse, limit);
+    List<IndexEntry> addedCopies = copyAddedEntries(range, reverse, limit);
     int logSize = writtenRows.getLogSize();
     // Nested scans get their own ranges, because the visitor's writes hide no row from this one.
     RangeUnion outerRanges = hiddenRanges;
@@ -147,7 +147,7 @@ final class SpaceOverlay {
               key -> writtenRows.containsKeyAt(key, logSize),
               outerRanges,
               visitor)
-          .mergeMembers(base, space, keysOnly);
+          .mergeEntries(base, space, keysOnly);
     } finally {
       hiddenRanges = outerRanges;
     }
@@ -159,56 +159,56 @@ final class SpaceOverlay {
   }
 
   long countMembers(KeyRange range) {
-    updateAddedMembers();
+    updateAddedEntries();
     for (; !uncountedKeys.isEmpty(); uncountedKeys.remove()) {
-      deriveMembers(base.getRow(uncountedKeys.element()))
-          .forEach(member -> removals.addPosition(member.getPosition()));
+      deriveEntries(base.getRow(uncountedKeys.element()))
+          .forEach(entry -> removals.addPosition(entry.getPosition()));
     }
     return base.countMembers(space, range)
         + additions.countPositions(range)
         - removals.countPositions(range);
   }
 
-  private List<Member> copyAddedMembers(KeyRange range, boolean reverse, long limit) {
-    updateAddedMembers();
-    NavigableSet<byte[]> positions = WrittenRows.selectRange(addedMembers.navigableKeySet(), range);
+  private List<IndexEntry> copyAddedEntries(KeyRange range, boolean reverse, long limit) {
+    updateAddedEntries();
+    NavigableSet<byte[]> positions = WrittenRows.selectRange(addedEntries.navigableKeySet(), range);
     Iterator<byte[]> iterator = reverse ? positions.descendingIterator() : positions.iterator();
-    List<Member> members = new ArrayList<>();
-    while (members.size() < limit && iterator.hasNext()) {
-      Member member = requireNonNull(addedMembers.get(iterator.next()));
-      members.add(new Member(member.indexKey(), RowSource.copyRow(member.row())));
+    List<IndexEntry> entries = new ArrayList<>();
+    while (entries.size() < limit && iterator.hasNext()) {
+      IndexEntry entry = requireNonNull(addedEntries.get(iterator.next()));
+      entries.add(new IndexEntry(entry.indexKey(), RowSource.copyRow(entry.row())));
     }
-    return members;
+    return entries;
   }
 
-  private void updateAddedMembers() {
+  private void updateAddedEntries() {
     for (; addedLogIndex < writtenRows.getLogSize(); addedLogIndex++) {
       byte[] key = writtenRows.getLoggedKey(addedLogIndex);
-      List<Member> members = deriveMembers(writtenRows.getRow(key));
-      List<Member> previousMembers = addedMembersByKey.put(key, members);
-      if (previousMembers != null) {
-        for (Member member : previousMembers) {
-          addedMembers.remove(member.getPosition());
-          removals.addPosition(member.getPosition());
+      List<IndexEntry> entries = deriveEntries(writtenRows.getRow(key));
+      List<IndexEntry> previousEntries = addedEntriesByKey.put(key, entries);
+      if (previousEntries != null) {
+        for (IndexEntry entry : previousEntries) {
+          addedEntries.remove(entry.getPosition());
+          removals.addPosition(entry.getPosition());
         }
       } else if (coveredKeys.contains(key)) {
         uncountedKeys.add(key);
       }
-      for (Member member : members) {
-        byte[] position = member.getPosition();
-        addedMembers.put(position, member);
+      for (IndexEntry entry : entries) {
+        byte[] position = entry.getPosition();
+        addedEntries.put(position, entry);
         additions.addPosition(position);
       }
     }
   }
 
-  private List<Member> deriveMembers(@Nullable StoredRow row) {
+  private List<IndexEntry> deriveEntries(@Nullable StoredRow row) {
     if (row == null || !coveredKeys.contains(row.key())) {
       return List.of();
     }
     try {
       return indexKeyExtractor.apply(row).stream()
-          .map(indexKey -> new Member(indexKey, row))
+          .map(indexKey -> new IndexEntry(indexKey, row))
           .toList();
     } catch (InvalidValueException e) {
       throw Failures.fromInvalidValue(e);

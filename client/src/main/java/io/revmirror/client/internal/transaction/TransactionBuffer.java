@@ -140,8 +140,8 @@ public final class TransactionBuffer implements SourceView {
       }
       isFinished = true;
     } finally {
-      // The body may catch an exception, and still use the members that it has received.
-      if (isFinished || scan.getMemberCount() > 0) {
+      // The body may catch an exception, and still use the entries that it has received.
+      if (isFinished || scan.getEntryCount() > 0) {
         recordScan(space, scan, keysOnly, overlay == null ? List::of : overlay::excludeHiddenRows);
       }
     }
@@ -216,7 +216,7 @@ public final class TransactionBuffer implements SourceView {
 
   /**
    * Treats the index catalog as read, and makes the commit conflict at least with the removals of
-   * rows and index members in {@code ranges}. It opens no view. The body must read no other range.
+   * rows and index entries in {@code ranges}. It opens no view. The body must read no other range.
    */
   public void validateCatalogAndRanges(List<ReadRange> ranges) {
     requireOpen();
@@ -350,9 +350,7 @@ public final class TransactionBuffer implements SourceView {
     }
   }
 
-  /**
-   * Notes each member of the base view before {@code visitor}, which may modify it, receives it.
-   */
+  /** Notes each entry of the base view before {@code visitor}, which may modify it, receives it. */
   private final class ObservingVisitor implements IndexMemberVisitor {
     private final ScanSummary scan;
     private final boolean keysOnly;
@@ -365,10 +363,10 @@ public final class TransactionBuffer implements SourceView {
     }
 
     @Override
-    public void expectMembers(int memberCount) {
-      visitor.expectMembers(memberCount);
+    public void expectMembers(int entryCount) {
+      visitor.expectMembers(entryCount);
       if (!keysOnly) {
-        observedKeys.reserveKeys(memberCount);
+        observedKeys.reserveKeys(entryCount);
       }
     }
 
@@ -379,7 +377,7 @@ public final class TransactionBuffer implements SourceView {
 
     @Override
     public boolean visitMember(byte[] indexKey, StoredRow row) {
-      observeMember(indexKey, row.key(), row.modRevision());
+      observeEntry(indexKey, row.key(), row.modRevision());
       return visitor.visitMember(indexKey, row);
     }
 
@@ -391,12 +389,12 @@ public final class TransactionBuffer implements SourceView {
         long createRevision,
         long modRevision,
         long version) {
-      observeMember(indexKey, key, modRevision);
+      observeEntry(indexKey, key, modRevision);
       return visitor.visitFields(indexKey, key, value, createRevision, modRevision, version);
     }
 
-    private void observeMember(byte[] indexKey, byte[] key, long modRevision) {
-      scan.addMember(indexKey, key, modRevision);
+    private void observeEntry(byte[] indexKey, byte[] key, long modRevision) {
+      scan.addEntry(indexKey, key, modRevision);
       if (!keysOnly) {
         observedKeys.addKey(key.clone());
       }

@@ -3,7 +3,7 @@ package io.revmirror.server.validation;
 import io.revmirror.engine.model.IndexTrees;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
-import io.revmirror.server.index.MemberChange;
+import io.revmirror.server.index.IndexEntryChange;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.HashMap;
@@ -13,11 +13,11 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Index member changes that the engine does not include yet. An index's changes are sorted only
- * when a guard or a unique check counts its members. Otherwise they cost a queue alone.
+ * Index entry changes that the engine does not include yet. An index's changes are sorted only when
+ * a guard or a unique check counts its entries. Otherwise they cost a queue alone.
  */
-final class MemberOverlay {
-  private record QueuedChange(MemberChange change, long revision) {}
+final class IndexEntryOverlay {
+  private record QueuedChange(IndexEntryChange change, long revision) {}
 
   private record SortedChange(byte[] position, int delta, long revision) {}
 
@@ -68,7 +68,7 @@ final class MemberOverlay {
   private final Map<Integer, IndexChanges> changesByIndexId = new HashMap<>();
 
   /** Adds a change whose revision is at least that of every earlier one. */
-  void addChange(MemberChange change, long revision) {
+  void addChange(IndexEntryChange change, long revision) {
     IndexChanges changes =
         changesByIndexId.computeIfAbsent(change.index().id(), _ -> new IndexChanges());
     changes.unsorted.add(new QueuedChange(change, revision));

@@ -11,29 +11,29 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The {@link MemberUpdates} of the latest commits that this leader has accepted, pending ones
+ * The {@link IndexEntryUpdates} of the latest commits that this leader has accepted, pending ones
  * included. It answers for an {@linkplain ReadRange#getUpdateSpace update space} at the cost of
- * what changed there. A {@link MemberScan} answers for the revisions that it does not cover.
+ * what changed there. An {@link IndexEntryScan} answers for the revisions that it does not cover.
  *
  * <p>Confined to the core loop, except for {@link #coversRevision}.
  */
-final class MemberUpdateWindow {
+final class IndexEntryUpdateWindow {
   private static final int CAPACITY_BYTES = 16 << 20;
 
   private final ConflictWindow window;
   private final Map<Integer, Long> floorRevisionsByIndexId = new ConcurrentHashMap<>();
   private volatile long floorRevision;
 
-  MemberUpdateWindow(long floorRevision) {
+  IndexEntryUpdateWindow(long floorRevision) {
     this.window = new ConflictWindow(CAPACITY_BYTES, floorRevision);
     this.floorRevision = floorRevision;
   }
 
   void recordCommit(ChangeSet commit) {
-    for (MemberUpdates.Update update : commit.memberUpdates().getUpdates()) {
+    for (IndexEntryUpdates.Update update : commit.entryUpdates().getUpdates()) {
       window.recordPosition(update.index(), update.position(), commit.revision());
     }
-    for (int indexId : commit.memberUpdates().getIncompleteIndexIds()) {
+    for (int indexId : commit.entryUpdates().getIncompleteIndexIds()) {
       floorRevisionsByIndexId.put(indexId, commit.revision());
     }
     if (window.getFloorRevision() > floorRevision) {
@@ -55,7 +55,7 @@ final class MemberUpdateWindow {
   /** Returns the newest update after {@code readRevision}, which the window must cover. */
   @Nullable RecentChange findUpdate(
       IndexDefinition index, RangeSet positions, long readRevision, Runnable onComparison) {
-    RecentChange update = window.findMemberChange(index, positions, readRevision, onComparison);
+    RecentChange update = window.findEntryChange(index, positions, readRevision, onComparison);
     return update == null
         ? null
         : new RecentChange(

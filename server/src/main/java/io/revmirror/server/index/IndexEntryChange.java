@@ -10,7 +10,7 @@ import io.revmirror.engine.model.NullEncoding;
  *
  * @param delta 1 if the row joins, -1 if it leaves, 0 if it stays
  */
-public record MemberChange(IndexDefinition index, byte[] indexKey, byte[] key, int delta) {
+public record IndexEntryChange(IndexDefinition index, byte[] indexKey, byte[] key, int delta) {
   public boolean hasNullField() {
     return NullEncoding.hasNullField(index.spec(), indexKey);
   }

@@ -11,21 +11,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Validates the update spaces of a request by reading their rows, on a worker. It serves read
- * revisions that precede the {@link MemberUpdateWindow}, as after a leader change.
+ * revisions that precede the {@link IndexEntryUpdateWindow}, as after a leader change.
  *
- * <p>Safety: the scanned view is at or after the read revision. If its members differ from those
+ * <p>Safety: the scanned view is at or after the read revision. If its entries differ from those
  * that were read, the request conflicts in the index's own space.
  */
-final class MemberScan {
+final class IndexEntryScan {
   /** A larger read is rerun instead, at a revision that the window covers. */
-  private static final long MAX_MEMBER_COUNT = 1_000_000;
+  private static final long MAX_ENTRY_COUNT = 1_000_000;
 
   private @Nullable RecentChange newestUpdate;
 
-  private MemberScan() {}
+  private IndexEntryScan() {}
 
   /** Returns null if {@code request} needs no scan, or if {@code snapshot} cannot validate it. */
-  static @Nullable MemberScan scanIfNeeded(PendingState snapshot, CommitRequest request) {
+  static @Nullable IndexEntryScan scanIfNeeded(PendingState snapshot, CommitRequest request) {
     long readRevision = request.readRevision();
     List<ReadRange> reads =
         request.readRanges().stream()
@@ -33,16 +33,16 @@ final class MemberScan {
             .toList();
     EngineView view = snapshot.getView();
     boolean isCovered = true;
-    long memberCount = 0;
+    long entryCount = 0;
     for (ReadRange read : reads) {
       int indexId = ReadRange.getIndexId(read.space());
       isCovered &= snapshot.getUpdateWindow().coversRevision(indexId, readRevision);
-      memberCount += view.countIndex(indexId, read.range());
+      entryCount += view.countIndex(indexId, read.range());
     }
-    if (isCovered || view.getRevision() < readRevision || memberCount > MAX_MEMBER_COUNT) {
+    if (isCovered || view.getRevision() < readRevision || entryCount > MAX_ENTRY_COUNT) {
       return null;
     }
-    MemberScan scan = new MemberScan();
+    IndexEntryScan scan = new IndexEntryScan();
     reads.forEach(read -> scan.scanRange(snapshot, read, readRevision));
     return scan;
   }
