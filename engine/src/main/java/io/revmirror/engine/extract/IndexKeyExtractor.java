@@ -25,16 +25,30 @@ public final class IndexKeyExtractor {
 
   private final IndexDefinition index;
   private final IndexSpec spec;
-  private final List<FieldPath> paths = new ArrayList<>();
+  private final List<FieldPath> paths;
 
   public IndexKeyExtractor(IndexDefinition index) {
-    this.index = index;
-    this.spec = index.spec();
+    this(index, new ArrayList<>());
     for (int fieldIndex = 0; fieldIndex < spec.fields().size(); fieldIndex++) {
       if (spec.fields().get(fieldIndex) instanceof IndexField.Json field) {
         paths.add(new FieldPath(fieldIndex, field, JsonPointer.compile(field.pointer())));
       }
     }
+  }
+
+  private IndexKeyExtractor(IndexDefinition index, List<FieldPath> paths) {
+    this.index = index;
+    this.spec = index.spec();
+    this.paths = paths;
+  }
+
+  /** Returns the extractor for {@code later}, which has an equal specification. Compiles nothing. */
+  public IndexKeyExtractor withDefinition(IndexDefinition later) {
+    return new IndexKeyExtractor(later, paths);
+  }
+
+  List<FieldPath> getPaths() {
+    return paths;
   }
 
   public IndexDefinition getIndex() {

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Parses a value once for a set of indexes, retaining the members that they name. Thread-safe. */
@@ -21,15 +22,25 @@ public final class RowParser {
   private final String[] allNameArray;
 
   public RowParser(List<IndexSpec> specs) {
-    for (IndexSpec spec : specs) {
-      for (IndexField field : spec.fields()) {
-        if (field instanceof IndexField.Json json) {
-          addNames(JsonPointer.compile(json.pointer()));
-        }
-      }
-    }
+    this(
+        specs.stream()
+            .flatMap(spec -> spec.fields().stream())
+            .filter(IndexField.Json.class::isInstance)
+            .map(field -> JsonPointer.compile(((IndexField.Json) field).pointer())));
+  }
+
+  private RowParser(Stream<JsonPointer> pointers) {
+    pointers.forEach(this::addNames);
     rootNameArray = allNames.stream().filter(rootNames::contains).toArray(String[]::new);
     allNameArray = allNames.toArray(String[]::new);
+  }
+
+  /** Returns a parser for the indexes of {@code extractors}, from their compiled pointers. */
+  public static RowParser fromExtractors(List<IndexKeyExtractor> extractors) {
+    return new RowParser(
+        extractors.stream()
+            .flatMap(extractor -> extractor.getPaths().stream())
+            .map(FieldPath::remaining));
   }
 
   /** Returns a row whose whole value is validated when it is parsed. */

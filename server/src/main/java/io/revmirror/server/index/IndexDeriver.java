@@ -1,5 +1,7 @@
 package io.revmirror.server.index;
 
+import static java.util.Objects.requireNonNull;
+
 import io.revmirror.engine.extract.IndexKeyExtractor;
 import io.revmirror.engine.extract.IndexKeyList;
 import io.revmirror.engine.extract.InvalidValueException;
@@ -8,17 +10,22 @@ import io.revmirror.engine.extract.ProductListener;
 import io.revmirror.engine.extract.RowParser;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.IndexDefinition;
+import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.IndexState;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.StoredRow;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,13 +43,11 @@ public final class IndexDeriver {
       byte[] keyPrefix,
       List<IndexKeyExtractor> extractors,
       AtomicReference<@Nullable RowParser> cachedParser) {
-    /** Creates it at its first use, because every step of a build creates all groups again. */
+    /** Creates it at its first use, since nested prefixes multiply that work. */
     RowParser parser() {
       RowParser parser = cachedParser.get();
       if (parser == null) {
-        parser =
-            new RowParser(
-                extractors.stream().map(extractor -> extractor.getIndex().spec()).toList());
+        parser = RowParser.fromExtractors(extractors);
         cachedParser.set(parser);
       }
       return parser;
@@ -52,22 +57,54 @@ public final class IndexDeriver {
   /** Descending by prefix, so the first group that matches a key has all of its indexes. */
   private final List<IndexGroup> groups = new ArrayList<>();
 
+  private final Map<IndexSpec, IndexKeyExtractor> extractorsBySpec = new LinkedHashMap<>();
+
   public IndexDeriver(IndexCatalog catalog) {
-    List<IndexKeyExtractor> extractors = new ArrayList<>();
+    this(catalog, Map.of(), List.of());
+  }
+
+  private IndexDeriver(
+      IndexCatalog catalog,
+      Map<IndexSpec, IndexKeyExtractor> earlierExtractors,
+      List<IndexGroup> earlierGroups) {
     Set<byte[]> keyPrefixes = new TreeSet<>(Keys.ORDER.reversed());
     for (IndexDefinition index : catalog.definitions()) {
       if (index.state() != IndexState.FAILED) {
-        extractors.add(new IndexKeyExtractor(index));
+        IndexKeyExtractor earlier = earlierExtractors.get(index.spec());
+        extractorsBySpec.put(
+            index.spec(),
+            earlier != null ? earlier.withDefinition(index) : new IndexKeyExtractor(index));
         keyPrefixes.add(index.spec().keyPrefix());
       }
     }
+    List<IndexSpec> changedSpecs =
+        Stream.concat(
+                extractorsBySpec.keySet().stream()
+                    .filter(spec -> !earlierExtractors.containsKey(spec)),
+                earlierExtractors.keySet().stream()
+                    .filter(spec -> !extractorsBySpec.containsKey(spec)))
+            .toList();
+    Map<byte[], AtomicReference<@Nullable RowParser>> earlierParsers = new TreeMap<>(Keys.ORDER);
+    earlierGroups.forEach(group -> earlierParsers.put(group.keyPrefix(), group.cachedParser()));
     for (byte[] keyPrefix : keyPrefixes) {
       List<IndexKeyExtractor> covering =
-          extractors.stream()
+          extractorsBySpec.values().stream()
               .filter(extractor -> extractor.getIndex().spec().coversKey(keyPrefix))
               .toList();
-      groups.add(new IndexGroup(keyPrefix, covering, new AtomicReference<>()));
+      AtomicReference<@Nullable RowParser> parser =
+          changedSpecs.stream().anyMatch(spec -> spec.coversKey(keyPrefix))
+              ? new AtomicReference<>()
+              : requireNonNull(earlierParsers.get(keyPrefix));
+      groups.add(new IndexGroup(keyPrefix, covering, parser));
     }
+  }
+
+  /**
+   * Returns the deriver for {@code catalog}. It compiles only the pointers of new indexes, and keeps
+   * the parser of each prefix whose indexes are the same.
+   */
+  public IndexDeriver withCatalog(IndexCatalog catalog) {
+    return new IndexDeriver(catalog, extractorsBySpec, groups);
   }
 
   /** Returns the number of indexes that cover {@code key}. */

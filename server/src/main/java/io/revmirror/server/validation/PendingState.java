@@ -161,7 +161,7 @@ public final class PendingState {
         catalogRevision = commit.revision();
       }
       catalog = commit.catalogChange().applyTo(catalog);
-      deriver = new IndexDeriver(catalog);
+      deriver = deriver.withCatalog(catalog);
     }
     backfillQueue.recordCommit(commit, catalog);
   }

@@ -64,7 +64,7 @@ public final class WritePreparer {
   private IndexDeriver getDeriver(IndexCatalog catalog) {
     CachedDeriver cached = cache;
     if (cached.catalog() != catalog) {
-      cached = new CachedDeriver(catalog, new IndexDeriver(catalog));
+      cached = new CachedDeriver(catalog, cached.deriver().withCatalog(catalog));
       cache = cached;
     }
     return cached.deriver();

@@ -11,6 +11,7 @@ import io.revmirror.engine.model.Keys;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.commit.Committed;
+import io.revmirror.protocol.commit.Write;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Only a worker builds the many index keys of a small row with several arrays. */
@@ -135,8 +137,9 @@ class ArrayProductCostTest {
     assertThat(leader.getValue("p/1")).isEqualTo(value);
   }
 
-  @Test
-  void unrelatedIndexDoesNotMakeAWriteCompilePointersAgain() {
+  @ParameterizedTest
+  @ValueSource(strings = {"q", "p"})
+  void newOrDroppedIndexDoesNotMakeAWriteCompilePointersAgain(String keyPrefix) {
     for (int length = 1; length <= 64; length++) {
       session.createIndex(
           IndexSpec.of(
@@ -146,12 +149,13 @@ class ArrayProductCostTest {
     }
     var _ = measureWriteOfNestedPrefixes();
     long cachedBytes = measureWriteOfNestedPrefixes();
-    session.createIndex(IndexSpec.of("unrelated", "q", IndexField.ofJson("/a")));
-    long addedBytes = measureWriteOfNestedPrefixes() - cachedBytes;
+    session.createIndex(IndexSpec.of("other", keyPrefix, IndexField.ofJson("/a")));
+    long bytesAfterCreation = measureWriteOfNestedPrefixes();
+    session.beginTransaction().addWrite(new Write.DropIndex("other")).expectCommit();
+    long bytesAfterDrop = measureWriteOfNestedPrefixes();
 
-    ExpectedFailure.assertFails(
-        "addedBytes",
-        () -> assertThat(addedBytes).as("addedBytes").isLessThan(MAX_INLINE_ALLOCATED_BYTES));
+    assertThat(bytesAfterCreation - cachedBytes).isLessThan(MAX_INLINE_ALLOCATED_BYTES);
+    assertThat(bytesAfterDrop - cachedBytes).isLessThan(MAX_INLINE_ALLOCATED_BYTES);
   }
 
   private long measureWriteOfNestedPrefixes() {
