@@ -13,7 +13,6 @@ import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.Table;
 import io.revmirror.client.Transaction;
-import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.protocol.ErrorCode;
@@ -162,7 +161,7 @@ class ReadValidationTest {
         };
 
     CommitResult<?> result = commitAfterChange(body, () -> client.put(TEXT, "z", "x"));
-    ExpectedFailure.assertFails("but was: 2", () -> assertThat(result.attemptCount()).isOne());
+    assertThat(result.attemptCount()).isOne();
     for (String key : new String[] {"b", "a"}) {
       assertThat(commitAfterChange(body, () -> client.put(TEXT, key, "y")).attemptCount())
           .isEqualTo(2);

@@ -1,7 +1,7 @@
 package io.revmirror.client.internal.transaction;
 
+import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.model.KeyRange;
-import io.revmirror.engine.model.Keys;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -10,6 +10,10 @@ final class ScanSummary {
   private final boolean reverse;
   private final long limit;
   private final List<byte[]> firstStoredKeys = new ArrayList<>();
+
+  /** A copy, since the visitor may modify the arrays that it receives. */
+  private final ByteWriter lastPosition = new ByteWriter(64);
+
   private KeyRange consumedRange;
   private long entryCount;
 
@@ -24,12 +28,19 @@ final class ScanSummary {
     if (++entryCount <= ReadSet.MAX_LISTED_ROW_COUNT && modRevision != 0) {
       firstStoredKeys.add(key.clone());
     }
+    lastPosition.truncateTo(0);
+    lastPosition.writeRaw(indexKey).writeRaw(key);
     if (entryCount == limit) {
-      consumedRange = consumedRange.getConsumedRange(Keys.concat(indexKey, key), reverse);
+      endAtLastEntry();
     }
   }
 
-  /** Returns the whole range unless the limit was reached. */
+  /** Records that nothing after the last added entry has affected the scan. */
+  void endAtLastEntry() {
+    consumedRange = consumedRange.getConsumedRange(lastPosition.toByteArray(), reverse);
+  }
+
+  /** Returns the whole range, unless the scan has reached its limit or its visitor has thrown. */
   KeyRange getConsumedRange() {
     return consumedRange;
   }

@@ -378,7 +378,12 @@ public final class TransactionBuffer implements SourceView {
     @Override
     public boolean visitMember(byte[] indexKey, StoredRow row) {
       observeEntry(indexKey, row.key(), row.modRevision());
-      return visitor.visitMember(indexKey, row);
+      try {
+        return visitor.visitMember(indexKey, row);
+      } catch (RuntimeException e) {
+        scan.endAtLastEntry();
+        throw e;
+      }
     }
 
     @Override
@@ -390,7 +395,12 @@ public final class TransactionBuffer implements SourceView {
         long modRevision,
         long version) {
       observeEntry(indexKey, key, modRevision);
-      return visitor.visitFields(indexKey, key, value, createRevision, modRevision, version);
+      try {
+        return visitor.visitFields(indexKey, key, value, createRevision, modRevision, version);
+      } catch (RuntimeException e) {
+        scan.endAtLastEntry();
+        throw e;
+      }
     }
 
     private void observeEntry(byte[] indexKey, byte[] key, long modRevision) {

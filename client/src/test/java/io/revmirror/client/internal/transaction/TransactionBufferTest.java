@@ -78,7 +78,7 @@ class TransactionBufferTest {
   }
 
   @Test
-  void scanIsRecordedIfItsVisitorThrows() {
+  void scanIsRecordedThroughTheRowAtWhichItsVisitorThrows() {
     CountingView view = new CountingView();
     view.keys.addAll(List.of(Keys.fromString("a"), Keys.fromString("b")));
     IndexMemberVisitor visitor =
@@ -92,7 +92,7 @@ class TransactionBufferTest {
 
       assertThat(buffer.buildPayload(RetryTiming.UNKNOWN, "").readRanges())
           .map(read -> read.range())
-          .containsExactly(new KeyRange(new byte[1], null));
+          .containsExactly(new KeyRange(new byte[1], Keys.getSuccessor(Keys.fromString("a"))));
       assertThat(buffer.getObservedValue(Keys.fromString("a"))).isEqualTo(Keys.fromString("a"));
       assertThat(buffer.getObservedValue(Keys.fromString("b"))).isNull();
     }
