@@ -42,7 +42,9 @@ public final class IndexKeyExtractor {
     this.paths = paths;
   }
 
-  /** Returns the extractor for {@code later}, which has an equal specification. Compiles nothing. */
+  /**
+   * Returns the extractor for {@code later}, which has an equal specification. Compiles nothing.
+   */
   public IndexKeyExtractor withDefinition(IndexDefinition later) {
     return new IndexKeyExtractor(later, paths);
   }

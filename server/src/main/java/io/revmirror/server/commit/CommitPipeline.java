@@ -44,11 +44,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * The write path of one leader in one term. Confined to the core loop.
  *
- * <pre>{@code
- * submit -> OperationScheduler -> Committer -> Batcher -> proposer
- *                                                     reply <- onApplied <- Raft commit
- * }</pre>
- *
  * <p>Safety: the pipeline is created once the leader has applied its whole log, and closed before
  * any other leader's entry is applied. The replicated state plus its own batches is therefore
  * exactly the state that its next batch follows, if that batch commits at all.

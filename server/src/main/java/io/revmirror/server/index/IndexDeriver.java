@@ -100,8 +100,8 @@ public final class IndexDeriver {
   }
 
   /**
-   * Returns the deriver for {@code catalog}. It compiles only the pointers of new indexes, and keeps
-   * the parser of each prefix whose indexes are the same.
+   * Returns the deriver for {@code catalog}. It compiles only the pointers of new indexes, and
+   * keeps the parser of each prefix whose indexes are the same.
    */
   public IndexDeriver withCatalog(IndexCatalog catalog) {
     return new IndexDeriver(catalog, extractorsBySpec, groups);
