@@ -2,18 +2,21 @@ package io.revmirror.systemtests.simulation;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.revmirror.engine.disk.SimulatedDisk;
 import io.revmirror.systemtests.simulation.invariants.Invariant;
 import io.revmirror.systemtests.simulation.model.ClientHistory;
 import io.revmirror.systemtests.simulation.workload.Workload;
 import io.revmirror.testkit.Scheduler;
 import io.revmirror.testkit.SimulatedNetwork;
 import io.revmirror.testkit.SimulationLog;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 
 /** One run: a workload under faults, then progress without faults, then the invariants. */
 final class Simulation {
   private static final long PROGRESS_TIMEOUT_NANOS = SECONDS.toNanos(30);
+  private static final double FORK_PROBABILITY = 0.2;
   private static final long IDLE_DURATION_NANOS = SECONDS.toNanos(4);
 
   /**
@@ -64,6 +67,37 @@ final class Simulation {
       cluster.requireExpectedExceptions(log);
     }
     Invariant.checkAll(history);
+    if (scheduler.drawBoolean(FORK_PROBABILITY)) {
+      runForkPhase();
+      cluster.requireExpectedExceptions(log);
+      Invariant.checkFork(history);
+    }
+  }
+
+  /** Rolls all disks back to before commits that every application has seen (P12). */
+  private void runForkPhase() {
+    List<SimulatedNode> members = cluster.getMembers();
+    members.forEach(node -> node.machine.losePower());
+    List<SimulatedDisk.Image> images =
+        members.stream().map(node -> node.machine.getDisk().copyImage()).toList();
+    members.forEach(SimulatedNode::startNode);
+    workload.startLostCommits();
+    waitUntil("every client has made a commit to lose", workload::isIdle);
+
+    for (int index = 0; index < members.size(); index++) {
+      members.get(index).machine.losePower();
+      members.get(index).machine.getDisk().restoreImage(images.get(index));
+    }
+    // The longer this lasts, the more likely the fork has passed the seen revisions.
+    network.blockLinks(
+        workload.getMachines(),
+        members.stream().map(node -> node.machine).toList(),
+        scheduler.drawNanos(1, 4000));
+    members.forEach(SimulatedNode::startNode);
+    Runnable writeSearch = workload.startForkAccesses(network);
+    waitUntil("every former client reports the mismatch", workload::isIdle);
+    writeSearch.run();
+    waitUntil("the fork has been read", workload::isIdle);
   }
 
   private void requireProgress() {

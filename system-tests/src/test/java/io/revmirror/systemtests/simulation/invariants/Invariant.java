@@ -30,6 +30,11 @@ public abstract class Invariant {
         .forEach(invariant -> invariant.checkHistory(history, model));
   }
 
+  /** Checks the phase that follows {@link #checkAll}, whose rollback breaks the premise of P1. */
+  public static void checkFork(ClientHistory history) {
+    new P12OneHistory().checkHistory(history, new StoreModel(history));
+  }
+
   abstract void checkHistory(ClientHistory history, StoreModel model);
 
   final void requireEqual(Object expected, Object actual, Object... context) {

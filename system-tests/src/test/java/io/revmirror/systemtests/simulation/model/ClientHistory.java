@@ -49,6 +49,9 @@ public final class ClientHistory {
   public final List<Outcome> resolutions = new ArrayList<>();
   public final List<List<Notification>> notificationsByListener = new ArrayList<>();
 
+  /** What processes that had seen a lost commit read or wrote after the rollback. */
+  public final List<String> forkAccesses = new ArrayList<>();
+
   /** The revision of each marker row that the store holds at the end. */
   public final Map<String, Long> markerRevisions = new HashMap<>();
 

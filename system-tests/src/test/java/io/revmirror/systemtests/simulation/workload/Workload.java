@@ -37,6 +37,7 @@ public final class Workload {
   private final OperationGenerator generator;
   private final ReadOperations reads;
   private final WriteOperations writes;
+  private final ForkWorkload fork;
   private final Map<Machine, Application> applications = new LinkedHashMap<>();
   private final long meanGapNanos;
   private boolean stopped;
@@ -48,6 +49,7 @@ public final class Workload {
     generator = new OperationGenerator(scheduler);
     reads = new ReadOperations(scheduler, history, generator);
     writes = new WriteOperations(scheduler, history, generator);
+    fork = new ForkWorkload(history);
     meanGapNanos = scheduler.drawNanos(15, 80);
   }
 
@@ -135,6 +137,26 @@ public final class Workload {
       assertThat(application.mirror.read(View::listIndexes).value())
           .noneMatch(index -> index.state() == IndexState.BUILDING);
     }
+  }
+
+  /** Makes every client commit a row that the rollback of all disks will lose. */
+  public void startLostCommits() {
+    startOnEveryClient((_, client) -> fork.commitLostRow(client));
+  }
+
+  /**
+   * Makes every client use the rolled-back store, while a new application commits there.
+   *
+   * @return starts the search for rows that the former applications have written
+   */
+  public Runnable startForkAccesses(SimulatedNetwork network) {
+    int lostCommitCount = 2 * applications.size();
+    startOnEveryClient(fork::accessUntilRefused);
+    Machine machine = new Machine("restarted", scheduler, network);
+    startApplication(machine);
+    Application restarted = applications.get(machine);
+    startWithRetries(restarted, () -> fork.commitOnFork(restarted.mirror, lostCommitCount));
+    return () -> startWithRetries(restarted, () -> fork.collectForkWrites(restarted.mirror));
   }
 
   private void scheduleOperations() {
