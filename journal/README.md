@@ -15,6 +15,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [node](node.md): An exception on the core loop stops the node, readiness is a recent linearizable read, and operators request a target state.
 - [rolling-upgrade](rolling-upgrade.md): Each connection negotiates its version, and new log formats start once the membership records the upgrade.
 - [supported-releases](supported-releases.md): Messages take a wire version, nodes speak to one earlier release, and the data of every release opens.
+- [revoked-identities](revoked-identities.md): With TLS, nodes and mirrors send rows only within 2 s of a majority's confirmation, which a revocation waits out.
 
 ## Storage
 
@@ -317,15 +318,12 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-revocation-during-revert](bug-revocation-during-revert.md): A running `revert --yes` restored grants after their revocation by index, also after the propagation barrier.
 - [bug-revocation-missing-from-backup](bug-revocation-missing-from-backup.md): A continuous backup could hold a commit but lack the identity revocation before it.
 - [bug-revoke-member-identity](bug-revoke-member-identity.md): `identity revoke` accepted the identity of a voter that was down, which then could not rejoin.
-- [bug-revoked-identity-still-served](bug-revoked-identity-still-served.md): A revoked identity could still write, read and watch: on calls that it had opened earlier, and through a node that was behind.
-- [bug-revoked-mirror-serves-chunks](bug-revoked-mirror-serves-chunks.md): A revoked mirror kept sending snapshot chunks to revoked identities.
 - [bug-rolled-back-store-reports-no-quorum](bug-rolled-back-store-reports-no-quorum.md): Open: a rolled-back store in another term is refused with `NO_QUORUM` instead of `FUTURE_REVISION`.
 - [bug-running-learners-block-election](bug-running-learners-block-election.md): Two running learners with longer logs kept a bare majority of the voters from electing a leader.
 - [bug-scan-conflicts-with-prefix-deletion](bug-scan-conflicts-with-prefix-deletion.md): A transaction that scanned from the first key conflicted with every prefix deletion.
 - [bug-server-early-signal](bug-server-early-signal.md): `server` exited with 1 and `CLOSED` on a SIGTERM while it parsed its options.
 - [bug-session-outcomes-unbounded](bug-session-outcomes-unbounded.md): The outcomes of closed clients grew until no node could download a checkpoint, and then until every checkpoint failed and filled the disk.
 - [bug-signal-after-file-creation](bug-signal-after-file-creation.md): A signalled `export` or `backup` exited with 1 although its complete file existed.
-- [bug-silent-links-delay-peer-revocation](bug-silent-links-delay-peer-revocation.md): Open: a mirror behind silent links sends snapshot chunks to a revoked identity for about 8 s.
 - [bug-simulation-depends-on-cores](bug-simulation-depends-on-cores.md): A simulation seed's events depended on the number of cores, and seed 4301448 failed on six.
 - [bug-skipped-minimum-revision](bug-skipped-minimum-revision.md): Not reproduced: `readAtLeast` for the revision after the last one before a lossless `vouch` makes the process refuse other calls.
 - [bug-stack-overflow-pins-memory](bug-stack-overflow-pins-memory.md): A `StackOverflowError` in a read callback left a mirror with unbounded memory, an endless reload and a `close()` that hung.

@@ -1,4 +1,5 @@
 package io.revmirror.testkit;
+import io.revmirror.protocol.security.Identity;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -12,6 +13,7 @@ public final class Machine {
   final SimulatedNetwork network;
   private final String host;
   private final SimulatedDisk disk;
+  private Identity identity = Identity.LOOPBACK;
   private long bootNanos;
   private long wallClockOffsetMillis;
   private boolean hasPower = true;
@@ -80,5 +82,14 @@ public final class Machine {
 
   long getWallClockMillis() {
     return EPOCH_MILLIS + wallClockOffsetMillis + NANOSECONDS.toMillis(scheduler.getNowNanos());
+  }
+
+  /** Sets the identity that connections to this machine report, as a certificate does. */
+  public void setIdentity(Identity newIdentity) {
+    identity = newIdentity;
+  }
+
+  Identity getIdentity() {
+    return identity;
   }
 }

@@ -143,7 +143,7 @@ final class SimulatedConnection implements Connection {
 
   @Override
   public Identity getIdentity() {
-    return Identity.LOOPBACK;
+    return remoteMachine.getIdentity();
   }
 
   @Override

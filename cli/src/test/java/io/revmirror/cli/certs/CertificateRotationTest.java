@@ -1,4 +1,5 @@
 package io.revmirror.cli.certs;
+import static org.awaitility.Awaitility.await;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
@@ -554,9 +555,12 @@ class CertificateRotationTest {
                       RpcListener.NONE)
                   .join()
                   .close();
-      dial.run();
-      admin.revokeIdentity("peer", TIMEOUT).join();
-      waitForRefusal(dial, "identity 'peer' is revoked");
+      await().atMost(TIMEOUT).ignoreExceptions().untilAsserted(dial::run); admin.revokeIdentity("peer", TIMEOUT).join();
+      assertThatThrownBy(dial::run).hasMessageMatching(".*(identity 'peer' is revoked|may lack a revocation)");
+ waitForRefusal(dial, "identity 'peer' is revoked");
+
+ admin.reinstateIdentity("peer", TIMEOUT).join();
+ await().atMost(TIMEOUT).ignoreExceptions().untilAsserted(dial::run);
     }
   }
 

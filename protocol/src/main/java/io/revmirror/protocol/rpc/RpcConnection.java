@@ -1,4 +1,6 @@
 package io.revmirror.protocol.rpc;
+import io.revmirror.protocol.cluster.RevokedIdentities;
+import java.util.List;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -51,7 +53,8 @@ public final class RpcConnection {
   private volatile @Nullable Welcome welcome;
   private volatile @Nullable Topology topology;
   private volatile ClusterHistory history = ClusterHistory.EMPTY;
-  private volatile boolean closed;
+  private volatile List<String> revokedNames = List.of();
+private volatile boolean closed;
 
   private RpcConnection(
       Network network, EventLoop loop, Endpoint endpoint, Hello.Kind kind, RpcListener listener) {
@@ -170,6 +173,16 @@ public final class RpcConnection {
   /** Returns a history that covers every revision that this connection has delivered. */
   public ClusterHistory getHistory() {
     return history;
+  }
+
+  /** Returns the latest {@link RevokedIdentities} that the other side has sent on this connection. */
+  public List<String> getRevokedNames() {
+    return revokedNames;
+  }
+
+  /** Returns the identity of the other side. */
+  public Identity getIdentity() {
+    return connection.getIdentity();
   }
 
   public Endpoint getEndpoint() {
@@ -348,7 +361,9 @@ public final class RpcConnection {
       } else if (welcome != null) {
         if (message instanceof Topology pushed) {
           topology = pushed;
-        } else if (message instanceof ClusterHistory pushed) {
+        } else if (message instanceof RevokedIdentities pushed) {
+revokedNames = pushed.names();
+} else if (message instanceof ClusterHistory pushed) {
           history = pushed;
         }
         listener.onPush(RpcConnection.this, message);

@@ -1,4 +1,6 @@
 package io.revmirror.client.internal.cluster;
+import io.revmirror.client.internal.Futures;
+import io.revmirror.protocol.read.DelayProbe;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -45,7 +47,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>{@link ClusterSelector} binds the client to a cluster id. It changes only to that of a
  * recovered cluster which has kept everything that the process has seen (P12). The client ignores
- * nodes of other clusters, nodes whose history contradicts the {@link ProcessHistory}, and nodes
+ * nodes of other clusters, nodes with a revoked certificate, nodes whose history contradicts the {@link ProcessHistory}, and nodes
  * whose term is below that of the last leader that the {@link LeaderVerifier} has passed.
  */
 public final class ClusterConnections {
@@ -70,10 +72,10 @@ public final class ClusterConnections {
 
   private List<NodeLink> connectedLinks = List.of();
   private volatile @Nullable UUID clusterId;
-  private volatile boolean hasConnectedNode;
+  
   private volatile String problem = "";
   private volatile @Nullable String historyMismatch;
-  private volatile Set<String> revokedNames = Set.of();
+  private volatile RevocationList revocations = new RevocationList();
   private long discoveryDeadlineNanos;
   private long tickCount;
   private long selectionTicks;
@@ -101,7 +103,7 @@ public final class ClusterConnections {
   public void inheritState(ClusterConnections previous) {
     clusterId = previous.clusterId;
     clusterState = previous.clusterState;
-    revokedNames = previous.revokedNames;
+    revocations = previous.revocations;
     acceptedTerm = previous.acceptedTerm;
     acceptedLeaderId = previous.acceptedLeaderId;
     discoveryDeadlineNanos = context.getNanoTime() + DISCOVERY_TIMEOUT_NANOS;
@@ -131,21 +133,10 @@ public final class ClusterConnections {
     return problem;
   }
 
-  /** Returns whether a node has reported {@code identity} as revoked. Thread-safe. */
-  public boolean isRevoked(Identity identity) {
-    return identity.matchesAnyName(revokedNames::contains);
-  }
 
   /** Returns why {@code identity} gets no snapshot chunk, or null. Thread-safe. */
   public @Nullable Failure findPeerRefusal(Identity identity) {
-    if (isRevoked(identity)) {
-      return RevokedIdentities.createRefusal(identity);
-    }
-    return hasConnectedNode
-        ? null
-        : new Failure(
-            ErrorCode.UNAVAILABLE,
-            "this mirror has no connection to a node, so it misses revocations");
+    return revocations.findPeerRefusal(identity, context.getNanoTime());
   }
 
   /** Returns the highest revision that this process has read or committed. Thread-safe. */
@@ -168,8 +159,7 @@ public final class ClusterConnections {
    * must discard the message unless this returns true (P12).
    */
   public boolean tryRecordRevision(RpcConnection connection, long revision) {
-    return connection.getWelcome().clusterId().equals(clusterId)
-        && clusterState.tryRecordRevision(connection.getHistory(), revision);
+    return isOwnCluster(connection) && !isRevoked(connection) && clusterState.tryRecordRevision(connection.getHistory(), revision);
   }
 
   /**
@@ -215,15 +205,19 @@ public final class ClusterConnections {
   /**
    * Returns the {@link #tryRecordRevision} of a quorum read that starts now, which also requires
    * the revisions seen so far. A backlog on {@code connection} can delay a valid reply until a
-   * newer leader is accepted.
+   * newer leader is accepted. A valid reply also confirms the revoked identities.
    */
   public LongPredicate createReadCheck(RpcConnection connection) {
     Topology admittedTopology = isCurrent(connection) ? connection.getTopology() : null;
     long seenRevision = clusterState.getSeenRevision();
-    return revision ->
-        revision >= seenRevision
-            && (connection.getTopology().equals(admittedTopology) || isCurrent(connection))
-            && tryRecordRevision(connection, revision);
+    long sentNanos = context.getNanoTime();
+    return revision -> {
+      boolean isValid = revision >= seenRevision && (connection.getTopology().equals(admittedTopology) || isCurrent(connection)) && tryRecordRevision(connection, revision);
+      if (isValid) {
+        confirmRevocations(connection, sentNanos);
+      }
+      return isValid;
+    };
   }
 
   /** Returns the endpoints of all known nodes, except those that are connected and ignored. */
@@ -304,7 +298,8 @@ public final class ClusterConnections {
                 clauses.add(
                     "%s, the leader of term %d, is ignored after term %d"
                         .formatted(link.getEndpoint(), link.getTopology().term(), acceptedTerm)));
-    streamDialFailures().forEach(failure -> clauses.add(String.valueOf(failure.getMessage())));
+    streamRevokedLinks().forEach(link -> clauses.add("%s has the revoked identity '%s'".formatted(link.getEndpoint(), link.getConnection().getIdentity().name())));
+streamDialFailures().forEach(failure -> clauses.add(String.valueOf(failure.getMessage())));
     discoveredLinks.values().stream()
         .flatMap(link -> Stream.ofNullable(link.getLastFailure()))
         .forEach(
@@ -325,12 +320,6 @@ public final class ClusterConnections {
   }
 
   private void publishProblem() {
-    // A silent node keeps the connection of a client that the others have revoked.
-    hasConnectedNode =
-        leader != null
-            || (!connectedLinks.isEmpty()
-                && streamDialFailures()
-                    .noneMatch(failure -> Failures.isAccessDenied(failure.getCode())));
     historyMismatch =
         isQuorumLost()
             ? streamConnections()
@@ -357,6 +346,7 @@ public final class ClusterConnections {
           .filter(link -> link.getClusterId() != null)
           .filter(link -> leader == null || isIgnored(link))
           .forEach(link -> link.getConnection().push(new ClientPing()));
+if (streamRevokedLinks().findAny().isPresent()) { connectedLinks.forEach(link -> checkForReinstatement(link.getConnection())); }
     }
     if (clusterId == null) {
       selectionTicks = getAnswers().isEmpty() ? 0 : selectionTicks + 1;
@@ -383,8 +373,8 @@ public final class ClusterConnections {
     if (clusterId == null) {
       selectCluster();
     }
-    if (clusterId != null) {
-      followSuccessor();
+    if (clusterId != null) { addRevokedNames();
+followSuccessor();
       checkLeaders();
       acceptVerifiedLeaders();
     }
@@ -399,23 +389,42 @@ public final class ClusterConnections {
       var _ = tryRecordRevision(leader, 0); // An idle client keeps up with the epochs.
     }
     publishProblem();
-    updateRevokedNames();
     changeHandlers.forEach(Runnable::run);
   }
 
-  /** Any node can add a name, but only the leader's list shows that one has been reinstated. */
-  private void updateRevokedNames() {
-    RpcConnection currentLeader = leader;
-    boolean isComplete =
-        currentLeader != null
-            && connectedLinks.stream()
-                .anyMatch(
-                    link ->
-                        link.getNodeId() == currentLeader.getWelcome().nodeId()
-                            && link.hasRevokedNames());
-    Set<String> names = new HashSet<>(isComplete ? Set.of() : revokedNames);
-    connectedLinks.forEach(link -> names.addAll(link.getRevokedNames()));
-    revokedNames = names;
+  private void addRevokedNames() {
+    for (NodeLink link : streamClusterLinks().toList()) {
+      if (!isRevoked(link.getConnection())) {
+        revocations.addNames(link.pollRevokedNames(), context.getNanoTime());
+      }
+    }
+  }
+
+  private void confirmRevocations(RpcConnection connection, long sentNanos) {
+    if (revocations.confirmNames(connection.getRevokedNames(), sentNanos, context.getNanoTime())) {
+      context.getLoop().execute(this::onLinkChanged);
+    }
+  }
+
+  /** A client that only writes makes no other quorum read. */
+  private void checkForReinstatement(RpcConnection connection) {
+    long sentNanos = context.getNanoTime();
+    Futures.handleReply(
+        connection.call(new DelayProbe(), DelayProbe.class, MAX_FAILOVER_NANOS),
+        _ -> {
+          if (isCurrent(connection)) {
+            confirmRevocations(connection, sentNanos);
+          }
+        },
+        _ -> {});
+  }
+
+  private boolean isRevoked(RpcConnection connection) {
+    return !connection.isLoopback() && revocations.isRevoked(connection.getIdentity());
+  }
+
+  private Stream<NodeLink> streamRevokedLinks() {
+    return streamClusterLinks().filter(link -> isRevoked(link.getConnection()));
   }
 
   private void selectCluster() {
@@ -492,8 +501,7 @@ public final class ClusterConnections {
   /** A second leader of the accepted term is in a copy of the cluster. */
   private boolean isAdmitted(RpcConnection connection) {
     Topology topology = connection.getTopology();
-    return isOwnCluster(connection)
-        && (topology.leaderId() == 0
+    return isOwnCluster(connection) && !isRevoked(connection) && (topology.leaderId() == 0
             ? topology.term() >= acceptedTerm
             : topology.term() == acceptedTerm && topology.leaderId() == acceptedLeaderId)
         && verifier.findMismatch(connection) == null
@@ -617,7 +625,7 @@ public final class ClusterConnections {
   }
 
   private Stream<RpcConnection> streamConnections() {
-    return streamLinks().filter(link -> link.getClusterId() != null).map(NodeLink::getConnection);
+    return streamLinks().filter(link -> link.getClusterId() != null).map(NodeLink::getConnection).filter(connection -> !isRevoked(connection));
   }
 
   private boolean isIgnored(NodeLink link) {

@@ -77,8 +77,7 @@ public final class NodeLink implements RpcListener {
 
   private @Nullable RpcException lastFailure;
   private Topology topology = new Topology(0, 0, List.of());
-  private List<String> revokedNames = List.of();
-  private boolean hasRevokedNames;
+  private List<String> unreadRevokedNames = List.of();
   private final List<RpcConnection> drainingConnections = new ArrayList<>();
 
   /** Identifies the certificate of this process with which the connection was dialed. */
@@ -175,7 +174,7 @@ public final class NodeLink implements RpcListener {
     if (message instanceof ClientPing) {
       source.push(message);
     } else if (message instanceof RevokedIdentities revoked) {
-      revokedNames = revoked.names();
+      unreadRevokedNames = revoked.names();
       changeHandler.run();
     } else if (message instanceof ClusterHistory) {
       changeHandler.run();
@@ -185,11 +184,6 @@ public final class NodeLink implements RpcListener {
       roundTrips = isLeader() ? new RecentLatencies(ROUND_TRIP_COUNT) : roundTrips;
       changeHandler.run();
     } else {
-      // A node sends its first window after its revoked names, and omits an empty list.
-      if (message instanceof CommitWindow && !hasRevokedNames) {
-        hasRevokedNames = true;
-        changeHandler.run();
-      }
       pushHandler.accept(source, message);
     }
   }
@@ -240,13 +234,12 @@ public final class NodeLink implements RpcListener {
     return topology.leaderId() == nodeId;
   }
 
-  /** Returns whether {@link #getRevokedNames} is the node's list, which follows the handshake. */
-  boolean hasRevokedNames() {
-    return hasRevokedNames;
-  }
 
-  List<String> getRevokedNames() {
-    return revokedNames;
+  /** Returns the revoked names that the node has pushed, once for each push. */
+  List<String> pollRevokedNames() {
+    List<String> names = unreadRevokedNames;
+    unreadRevokedNames = List.of();
+    return names;
   }
 
   RecentLatencies getRoundTrips() {
@@ -369,8 +362,7 @@ public final class NodeLink implements RpcListener {
     isMisdirected = false;
     receiveTimer = new ReceiveTimer(opened);
     dialedCertificate = certificate;
-    revokedNames = List.of();
-    hasRevokedNames = false;
+    unreadRevokedNames = List.of();
     nodeId = opened.getWelcome().nodeId();
     setTopology(opened.getWelcome().topology());
     markResponsive();

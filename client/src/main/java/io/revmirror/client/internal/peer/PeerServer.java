@@ -43,7 +43,7 @@ public final class PeerServer implements AutoCloseable {
     this.spoolDirectory = spoolDirectory;
     this.loop = environment.createEventLoop("revmirror-peer");
     this.diskWorker = environment.createWorkerPool("revmirror-peer-disk", 1);
-    this.service = new SpoolService(loop, diskWorker);
+    this.service = new SpoolService(loop, diskWorker, revocationCheck);
     try {
       this.listener =
           environment

@@ -1,4 +1,6 @@
 package io.revmirror.client.internal.peer;
+import io.revmirror.protocol.security.Identity;
+import java.util.function.Function;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -43,6 +45,7 @@ final class SpoolService {
 
   private final EventLoop loop;
   private final Executor diskWorker;
+private final Function<Identity, @Nullable Failure> revocationCheck;
   private final List<PendingRequest> waitingRequests = new ArrayList<>();
   private final Deque<PendingRequest> readyRequests = new ArrayDeque<>();
   private boolean isWaitingForBudget;
@@ -50,7 +53,8 @@ final class SpoolService {
   private @Nullable ChunkSpool spool;
   private @Nullable BandwidthBudget budget;
 
-  SpoolService(EventLoop loop, Executor diskWorker) {
+  SpoolService(EventLoop loop, Executor diskWorker, Function<Identity, @Nullable Failure> revocationCheck) {
+this.revocationCheck = revocationCheck;
     this.loop = loop;
     this.diskWorker = diskWorker;
   }
@@ -156,7 +160,9 @@ final class SpoolService {
         loop,
         chunk -> {
           activeReadCount--;
-          request.connection().send(request.requestId(), new ChunkReply(chunk));
+          // The request may have waited for its chunk.
+Failure refusal = revocationCheck.apply(request.connection().getIdentity());
+request.connection().send(request.requestId(), refusal != null ? refusal : new ChunkReply(chunk));
         },
         error -> {
           activeReadCount--;

@@ -205,79 +205,9 @@ class ClusterConnectionsTest {
         .isEqualTo(ErrorCode.PERMISSION_DENIED);
   }
 
-  @Test
-  void refusesPeersWhileNoNodeCanReportARevocation() {
-    Identity identity = new Identity("peer", Role.READER, List.of());
-    assertThat(connections.findPeerRefusal(identity)).isNull();
 
-    cluster.nodes.forEach(node -> node.getMachine().killProcess());
-    cluster.runTwoTicks();
 
-    assertThat(connections.findPeerRefusal(identity))
-        .extracting(Failure::code)
-        .isEqualTo(ErrorCode.UNAVAILABLE);
-  }
 
-  @Test
-  void refusesPeersIfOnlyASilentLeaderKeepsTheConnectionOfARevokedClient() {
-    cluster.getNode(1).makeConnectionsHalfOpen();
-    for (ScriptedNode node : cluster.nodes.subList(1, 3)) {
-      node.setFixedReply(Hello.class, new Failure(ErrorCode.PERMISSION_DENIED, "revoked"));
-      node.restartInCluster(CLUSTER_ID);
-    }
-    cluster.scheduler.runForMillis(3000);
-    Identity identity = new Identity("peer", Role.READER, List.of());
-
-    // A known issue: journal/bug-silent-links-delay-peer-revocation.md.
-    ExpectedFailure.assertFails(
-        "the refusal",
-        () -> assertThat(connections.findPeerRefusal(identity)).as("the refusal").isNotNull());
-  }
-
-  @Test
-  void refusesPeersIfOnlyAFollowerKeepsTheConnectionOfARevokedClient() {
-    for (ScriptedNode node : cluster.nodes.subList(0, 2)) {
-      node.setFixedReply(Hello.class, new Failure(ErrorCode.PERMISSION_DENIED, "revoked"));
-      node.restartInCluster(CLUSTER_ID);
-    }
-    cluster.scheduler.runForMillis(1000);
-
-    assertThat(connections.findPeerRefusal(new Identity("peer", Role.READER, List.of())))
-        .isNotNull();
-  }
-
-  @Test
-  void keepsARevokedNameUntilTheLeaderOmitsIt() {
-    Identity identity = new Identity("peer", Role.READER, List.of());
-    cluster.getNode(1).pushMessage(new RevokedIdentities(List.of("peer")));
-    cluster.runTwoTicks();
-
-    cluster.getNode(1).getMachine().killProcess();
-    cluster.runTwoTicks();
-    assertThat(connections.isRevoked(identity)).as("with only nodes that lag").isTrue();
-
-    Topology topology =
-        new Topology(
-            1,
-            1,
-            cluster.nodes.stream()
-                .map(node -> new Member(node.getId(), node.getEndpoint(), true))
-                .toList());
-    cluster.getNode(1).setFixedReply(Hello.class, new Welcome(CLUSTER_ID, 1, topology));
-    cluster.getNode(1).restartInCluster(CLUSTER_ID);
-    cluster.scheduler.runForMillis(1000);
-    assertThat(getLeaderId()).isEqualTo(1);
-    assertThat(connections.isRevoked(identity)).as("right after the handshake").isTrue();
-
-    cluster
-        .getNode(1)
-        .getRequests(Hello.class)
-        .getLast()
-        .connection()
-        .send(0, new CommitWindow(CommitWindow.MAX_SIZE, 0));
-    cluster.runTwoTicks();
-    assertThat(connections.isRevoked(identity)).isFalse();
-  }
 
   private int getLeaderId() {
     return connections.getLeader().getWelcome().nodeId();

@@ -1,0 +1,36 @@
+# A revoked identity is served by whoever has not heard of the revocation
+
+**Problem.** Three releases fixed instances of one fault, each found by a model testing with real nodes:
+
+| Who served the identity | For how long | Earlier fix |
+|---|---|---|
+| Calls and watches that were open; a follower that forwarded its writes | 10 s | The leader checks as it accepts a write. Nodes check each request and batch, and publish the list before the entries that follow it. |
+| A restarted node, or one that lagged | Until it caught up | Catch up once after a start, and before a serializable read if 500 ms behind a reachable leader |
+| A mirror that had itself been revoked and disconnected | A minute | Serve peers only while connected to a node, and no node refuses the mirror |
+| A mirror behind silent links | 8.0 s | None |
+| A node that was cut off | Without limit | None |
+
+Each fix guessed from symptoms, such as connections and known leaders, whether the list was current.
+
+**Rule.** A quorum read that began at time t proves that the list has every revocation committed before t. With TLS, rows are sent only until t + 2 s, and the
+leader answers a revocation 2.05 s after applying it. It replaces the second and third fix. The wait is on the leader, so commands of 0.5.0 get it too.
+
+| Option | Why not |
+|---|---|
+| Ask each node and mirror to confirm, as the [barrier](revocation-barrier.md) does | It is faster when all answer, but needs the same expiry for those that do not. Revocations are rare. |
+| Use the mirror's read permit for chunks | A loading mirror has none, and it is the one that shares. Its probes are answered all the same. |
+| Fail open views and streams when the 2 s end | A pause of 2 s would end every export and watch on that node. `RowGate` suspends them and asks for a confirmation instead. |
+| Refuse `status` too | An operator needs it exactly when the majority is lost. It omits the fields that quote rows. |
+
+Snapshots, chunks and long scans are checked again just before they are sent, since they wait in queues. Bytes that a socket has already accepted still arrive.
+
+**Cost.** With TLS, serializable etcd reads end 2 s after a loss of the majority, and a snapshot download starts again if no node can serve it.
+Without TLS there are no identities, and nothing changes.
+
+**Clients.** `RevocationList` takes a name from any node, and drops one only on a quorum read that was sent later. It used to wait for the leader's list. That cannot work once
+clients ignore revoked nodes: a reinstated node may be the leader. A client that ignores a node therefore makes a quorum read twice a second.
+
+**Limits.** A node without a majority sends checkpoints and log entries to any `node` certificate that it does not know as revoked, because a cold start needs that.
+A deposed leader may name a changed key in a conflict until it steps down.
+
+**Tests.** `IdentityRevocationTest` for nodes, `RevocationListTest` for clients, and `RevokedWriterTest` for queued commits. The check just before a chunk or a scan is sent has no test of its own.
