@@ -50,6 +50,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [commit-outcomes](commit-outcomes.md): Replicated sessions and fences give each transaction id a final outcome.
 - [abandoned-commits](abandoned-commits.md): Imports, bulk writers and commands validate their written keys, so that a delayed commit cannot overwrite a later change.
 - [current-transactions](current-transactions.md): A body that writes nothing is confirmed against a fresh revision, and requests carry a deadline on the leader's clock.
+- [transactions-without-majority](transactions-without-majority.md): The reads of a `StoreClient` transaction fail once the majority is lost, so that it is no queued write.
 - [hot-entries](hot-entries.md): The leader grants retries in order and defers other writes, instead of leaving clients to back off.
 - [slow-lease-holders](slow-lease-holders.md): Slow mirrors get few retry leases, which protects the healthy ones.
 

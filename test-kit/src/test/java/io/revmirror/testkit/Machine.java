@@ -1,9 +1,9 @@
 package io.revmirror.testkit;
-import io.revmirror.protocol.security.Identity;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.revmirror.engine.disk.SimulatedDisk;
+import io.revmirror.protocol.security.Identity;
 
 /** A host with a disk and clocks, which runs at most one process at a time. */
 public final class Machine {

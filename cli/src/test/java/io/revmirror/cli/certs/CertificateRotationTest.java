@@ -1,11 +1,11 @@
 package io.revmirror.cli.certs;
-import static org.awaitility.Awaitility.await;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import io.grpc.ConnectivityState;
@@ -555,12 +555,14 @@ class CertificateRotationTest {
                       RpcListener.NONE)
                   .join()
                   .close();
-      await().atMost(TIMEOUT).ignoreExceptions().untilAsserted(dial::run); admin.revokeIdentity("peer", TIMEOUT).join();
-      assertThatThrownBy(dial::run).hasMessageMatching(".*(identity 'peer' is revoked|may lack a revocation)");
- waitForRefusal(dial, "identity 'peer' is revoked");
+      await().atMost(TIMEOUT).ignoreExceptions().untilAsserted(dial::run);
+      admin.revokeIdentity("peer", TIMEOUT).join();
+      assertThatThrownBy(dial::run)
+          .hasMessageMatching(".*(identity 'peer' is revoked|may lack a revocation)");
+      waitForRefusal(dial, "identity 'peer' is revoked");
 
- admin.reinstateIdentity("peer", TIMEOUT).join();
- await().atMost(TIMEOUT).ignoreExceptions().untilAsserted(dial::run);
+      admin.reinstateIdentity("peer", TIMEOUT).join();
+      await().atMost(TIMEOUT).ignoreExceptions().untilAsserted(dial::run);
     }
   }
 

@@ -201,6 +201,7 @@ class MutualTlsTest {
     EventLoop echoLoop = environment.createEventLoop("echo");
     ConnectionHandler helloHandler =
         (connection, requestId, hello) -> {
+          connection.setWireVersion(((Hello) hello).findWireVersion());
           connection.send(requestId, new Welcome(new UUID(1, 2), 1, new Topology(1, 1, List.of())));
           connection.moveTo(echoLoop, Connection::send);
         };

@@ -1,6 +1,4 @@
 package io.revmirror.protocol.rpc;
-import io.revmirror.protocol.cluster.RevokedIdentities;
-import java.util.List;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -13,6 +11,7 @@ import io.revmirror.protocol.Success;
 import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.cluster.ClusterHistory;
 import io.revmirror.protocol.cluster.Hello;
+import io.revmirror.protocol.cluster.RevokedIdentities;
 import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.cluster.Welcome;
 import io.revmirror.protocol.rpc.RpcException.Delivery;
@@ -25,6 +24,7 @@ import io.revmirror.protocol.security.Identity;
 import io.revmirror.protocol.security.Role;
 import io.revmirror.protocol.wire.FrameTooLargeException;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLException;
@@ -54,7 +54,7 @@ public final class RpcConnection {
   private volatile @Nullable Topology topology;
   private volatile ClusterHistory history = ClusterHistory.EMPTY;
   private volatile List<String> revokedNames = List.of();
-private volatile boolean closed;
+  private volatile boolean closed;
 
   private RpcConnection(
       Network network, EventLoop loop, Endpoint endpoint, Hello.Kind kind, RpcListener listener) {
@@ -175,7 +175,9 @@ private volatile boolean closed;
     return history;
   }
 
-  /** Returns the latest {@link RevokedIdentities} that the other side has sent on this connection. */
+  /**
+   * Returns the latest {@link RevokedIdentities} that the other side has sent on this connection.
+   */
   public List<String> getRevokedNames() {
     return revokedNames;
   }
@@ -362,8 +364,8 @@ private volatile boolean closed;
         if (message instanceof Topology pushed) {
           topology = pushed;
         } else if (message instanceof RevokedIdentities pushed) {
-revokedNames = pushed.names();
-} else if (message instanceof ClusterHistory pushed) {
+          revokedNames = pushed.names();
+        } else if (message instanceof ClusterHistory pushed) {
           history = pushed;
         }
         listener.onPush(RpcConnection.this, message);

@@ -8,12 +8,15 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Failure;
+import io.revmirror.protocol.Message;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,11 +25,22 @@ import org.slf4j.LoggerFactory;
 final class NettyListener extends ChannelInboundHandlerAdapter implements Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyListener.class);
   private static final int BACKLOG = 1024;
-  private static final int MAX_CONNECTION_COUNT = 16_384;
+
+  /** How many connections beyond the limit may be open, only to receive the refusal. */
+  private static final int MAX_REFUSED_COUNT = 256;
+
   private static final long ACCEPT_RETRY_SECONDS = 1;
 
+  interface Acceptor {
+    /** {@code refusingHandler} is null unless the connection exceeds the limit. */
+    void acceptChannel(
+        SocketChannel channel, NettyEventLoop loop, @Nullable ConnectionHandler refusingHandler);
+  }
+
+  private final int maxConnectionCount;
+  private final AtomicInteger refusedCount = new AtomicInteger();
   private final List<NettyEventLoop> loops;
-  private final BiConsumer<SocketChannel, NettyEventLoop> acceptor;
+  private final Acceptor acceptor;
   private final ServerSocketChannel serverChannel;
   private final Endpoint endpoint;
   private final AtomicInteger connectionCount = new AtomicInteger();
@@ -36,10 +50,12 @@ final class NettyListener extends ChannelInboundHandlerAdapter implements Listen
       String host,
       InetSocketAddress address,
       List<EventLoop> loops,
-      BiConsumer<SocketChannel, NettyEventLoop> acceptor)
+      int maxConnectionCount,
+      Acceptor acceptor)
       throws IOException {
     this.loops = loops.stream().map(NettyEventLoop.class::cast).toList();
     this.acceptor = acceptor;
+    this.maxConnectionCount = maxConnectionCount;
     serverChannel = NettyTransport.createServerChannel();
     serverChannel.config().setOption(ChannelOption.SO_BACKLOG, BACKLOG);
     serverChannel.pipeline().addLast(this);
@@ -66,15 +82,28 @@ final class NettyListener extends ChannelInboundHandlerAdapter implements Listen
   @Override
   public void channelRead(ChannelHandlerContext context, Object accepted) {
     SocketChannel channel = (SocketChannel) accepted;
-    if (connectionCount.get() >= MAX_CONNECTION_COUNT) {
-      LOGGER.warn("{} refused a connection: the limit is {}", endpoint, MAX_CONNECTION_COUNT);
-      channel.unsafe().closeForcibly();
-      return;
+    boolean isRefused = connectionCount.get() >= maxConnectionCount;
+    if (isRefused) {
+      LOGGER.warn("{} refused a connection: the limit is {}", endpoint, maxConnectionCount);
+      if (refusedCount.get() >= MAX_REFUSED_COUNT) {
+        channel.unsafe().closeForcibly();
+        return;
+      }
     }
-    connectionCount.incrementAndGet();
-    channel.closeFuture().addListener(closed -> connectionCount.decrementAndGet());
-    acceptor.accept(channel, loops.get(nextLoopIndex));
+    AtomicInteger counter = isRefused ? refusedCount : connectionCount;
+    counter.incrementAndGet();
+    channel.closeFuture().addListener(closed -> counter.decrementAndGet());
+    acceptor.acceptChannel(channel, loops.get(nextLoopIndex), isRefused ? this::refuseHello : null);
     nextLoopIndex = (nextLoopIndex + 1) % loops.size();
+  }
+
+  private void refuseHello(Connection connection, long requestId, Message hello) {
+    connection.send(
+        requestId,
+        new Failure(
+            ErrorCode.OVERLOADED,
+            "%s has reached its limit of %d connections".formatted(endpoint, maxConnectionCount)));
+    connection.close();
   }
 
   /** Pauses accepting, because an error such as "too many open files" would recur at once. */

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** TCP over Netty, with mutual TLS or else restricted to loopback addresses. */
 final class NettyNetwork implements Network {
+  private static final int MAX_CONNECTION_COUNT = 16_384;
   private static final long MAX_TOTAL_BACKLOG_BYTES = 512 << 20;
 
   private static final int MAX_INCOMPLETE_FRAME_BYTES = 256 << 20;
@@ -20,9 +21,15 @@ final class NettyNetwork implements Network {
   private final @Nullable TlsContexts tls;
 
   private final Executor resolver;
+  private final int maxConnectionCount;
 
   /** {@code resolver} runs name resolution, which blocks. */
   NettyNetwork(@Nullable TlsContexts tls, Executor resolver) {
+    this(tls, resolver, MAX_CONNECTION_COUNT);
+  }
+
+  NettyNetwork(@Nullable TlsContexts tls, Executor resolver, int maxConnectionCount) {
+    this.maxConnectionCount = maxConnectionCount;
     this.resolver = resolver;
     this.tls = tls;
   }
@@ -83,12 +90,18 @@ final class NettyNetwork implements Network {
           endpoint.host(),
           HostAddresses.resolveListenAddress(endpoint, tls != null),
           loops,
-          (channel, loop) -> {
+          maxConnectionCount,
+          (channel, loop, refusingHandler) -> {
             if (tls != null) {
               channel.pipeline().addLast(tls.createServerHandler(channel));
             }
             NettyConnection connection =
-                NettyConnection.createInbound(channel, loop, budget, backlogs, handlerFactory);
+                NettyConnection.createInbound(
+                    channel,
+                    loop,
+                    budget,
+                    backlogs,
+                    refusingHandler == null ? handlerFactory : _ -> refusingHandler);
             connection.acceptChannel(channel);
           });
     } catch (IOException e) {

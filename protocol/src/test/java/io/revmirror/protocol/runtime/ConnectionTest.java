@@ -7,7 +7,10 @@ import static org.awaitility.Awaitility.await;
 
 import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Success;
+import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.cluster.RaftPayload;
 import io.revmirror.protocol.wire.FrameCodec;
 import io.revmirror.protocol.wire.FrameTooLargeException;
@@ -54,6 +57,22 @@ class ConnectionTest {
       assertThat(Arrays.equals(((RaftPayload) server.takeFrame().message()).bytes(), expected))
           .isTrue();
     }
+  }
+
+  @Test
+  void listenerAtItsLimitSaysSo() throws Exception {
+    Network network = new NettyNetwork(null, Runnable::run, 1);
+    Endpoint endpoint = network.listen(ANY_PORT, List.of(serverLoop), _ -> server).getEndpoint();
+    Hello hello = Hello.forClient(null, "");
+    network.connect(endpoint, clientLoop, new RecordingHandler()).send(1, hello);
+    server.takeFrame();
+
+    network.connect(endpoint, clientLoop, client).send(1, hello);
+
+    assertThat(client.takeFrame().message())
+        .isEqualTo(
+            new Failure(
+                ErrorCode.OVERLOADED, endpoint + " has reached its limit of 1 connections"));
   }
 
   @Test

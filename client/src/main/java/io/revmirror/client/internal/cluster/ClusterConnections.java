@@ -1,6 +1,4 @@
 package io.revmirror.client.internal.cluster;
-import io.revmirror.client.internal.Futures;
-import io.revmirror.protocol.read.DelayProbe;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -8,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.Failures;
+import io.revmirror.client.internal.Futures;
 import io.revmirror.client.internal.ProcessHistory;
 import io.revmirror.client.internal.ProcessHistory.ClusterState;
 import io.revmirror.protocol.Endpoint;
@@ -17,9 +16,9 @@ import io.revmirror.protocol.Message;
 import io.revmirror.protocol.cluster.ClusterHistory;
 import io.revmirror.protocol.cluster.ClusterSelector;
 import io.revmirror.protocol.cluster.Member;
-import io.revmirror.protocol.cluster.RevokedIdentities;
 import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.cluster.Welcome;
+import io.revmirror.protocol.read.DelayProbe;
 import io.revmirror.protocol.read.SkippedRange;
 import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.rpc.RpcException;
@@ -27,12 +26,10 @@ import io.revmirror.protocol.security.Identity;
 import io.revmirror.protocol.snapshot.ClientPing;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
@@ -47,8 +44,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>{@link ClusterSelector} binds the client to a cluster id. It changes only to that of a
  * recovered cluster which has kept everything that the process has seen (P12). The client ignores
- * nodes of other clusters, nodes with a revoked certificate, nodes whose history contradicts the {@link ProcessHistory}, and nodes
- * whose term is below that of the last leader that the {@link LeaderVerifier} has passed.
+ * nodes of other clusters, nodes with a revoked certificate, nodes whose history contradicts the
+ * {@link ProcessHistory}, and nodes whose term is below that of the last leader that the {@link
+ * LeaderVerifier} has passed.
  */
 public final class ClusterConnections {
   /** How long an operation waits for a leader: longer than a failover, yet a prompt refusal. */
@@ -72,7 +70,7 @@ public final class ClusterConnections {
 
   private List<NodeLink> connectedLinks = List.of();
   private volatile @Nullable UUID clusterId;
-  
+
   private volatile String problem = "";
   private volatile @Nullable String historyMismatch;
   private volatile RevocationList revocations = new RevocationList();
@@ -133,7 +131,6 @@ public final class ClusterConnections {
     return problem;
   }
 
-
   /** Returns why {@code identity} gets no snapshot chunk, or null. Thread-safe. */
   public @Nullable Failure findPeerRefusal(Identity identity) {
     return revocations.findPeerRefusal(identity, context.getNanoTime());
@@ -159,7 +156,9 @@ public final class ClusterConnections {
    * must discard the message unless this returns true (P12).
    */
   public boolean tryRecordRevision(RpcConnection connection, long revision) {
-    return isOwnCluster(connection) && !isRevoked(connection) && clusterState.tryRecordRevision(connection.getHistory(), revision);
+    return isOwnCluster(connection)
+        && !isRevoked(connection)
+        && clusterState.tryRecordRevision(connection.getHistory(), revision);
   }
 
   /**
@@ -212,7 +211,10 @@ public final class ClusterConnections {
     long seenRevision = clusterState.getSeenRevision();
     long sentNanos = context.getNanoTime();
     return revision -> {
-      boolean isValid = revision >= seenRevision && (connection.getTopology().equals(admittedTopology) || isCurrent(connection)) && tryRecordRevision(connection, revision);
+      boolean isValid =
+          revision >= seenRevision
+              && (connection.getTopology().equals(admittedTopology) || isCurrent(connection))
+              && tryRecordRevision(connection, revision);
       if (isValid) {
         confirmRevocations(connection, sentNanos);
       }
@@ -298,8 +300,13 @@ public final class ClusterConnections {
                 clauses.add(
                     "%s, the leader of term %d, is ignored after term %d"
                         .formatted(link.getEndpoint(), link.getTopology().term(), acceptedTerm)));
-    streamRevokedLinks().forEach(link -> clauses.add("%s has the revoked identity '%s'".formatted(link.getEndpoint(), link.getConnection().getIdentity().name())));
-streamDialFailures().forEach(failure -> clauses.add(String.valueOf(failure.getMessage())));
+    streamRevokedLinks()
+        .forEach(
+            link ->
+                clauses.add(
+                    "%s has the revoked identity '%s'"
+                        .formatted(link.getEndpoint(), link.getConnection().getIdentity().name())));
+    streamDialFailures().forEach(failure -> clauses.add(String.valueOf(failure.getMessage())));
     discoveredLinks.values().stream()
         .flatMap(link -> Stream.ofNullable(link.getLastFailure()))
         .forEach(
@@ -346,7 +353,9 @@ streamDialFailures().forEach(failure -> clauses.add(String.valueOf(failure.getMe
           .filter(link -> link.getClusterId() != null)
           .filter(link -> leader == null || isIgnored(link))
           .forEach(link -> link.getConnection().push(new ClientPing()));
-if (streamRevokedLinks().findAny().isPresent()) { connectedLinks.forEach(link -> checkForReinstatement(link.getConnection())); }
+      if (streamRevokedLinks().findAny().isPresent()) {
+        connectedLinks.forEach(link -> checkForReinstatement(link.getConnection()));
+      }
     }
     if (clusterId == null) {
       selectionTicks = getAnswers().isEmpty() ? 0 : selectionTicks + 1;
@@ -373,8 +382,9 @@ if (streamRevokedLinks().findAny().isPresent()) { connectedLinks.forEach(link ->
     if (clusterId == null) {
       selectCluster();
     }
-    if (clusterId != null) { addRevokedNames();
-followSuccessor();
+    if (clusterId != null) {
+      addRevokedNames();
+      followSuccessor();
       checkLeaders();
       acceptVerifiedLeaders();
     }
@@ -501,7 +511,9 @@ followSuccessor();
   /** A second leader of the accepted term is in a copy of the cluster. */
   private boolean isAdmitted(RpcConnection connection) {
     Topology topology = connection.getTopology();
-    return isOwnCluster(connection) && !isRevoked(connection) && (topology.leaderId() == 0
+    return isOwnCluster(connection)
+        && !isRevoked(connection)
+        && (topology.leaderId() == 0
             ? topology.term() >= acceptedTerm
             : topology.term() == acceptedTerm && topology.leaderId() == acceptedLeaderId)
         && verifier.findMismatch(connection) == null
@@ -625,7 +637,10 @@ followSuccessor();
   }
 
   private Stream<RpcConnection> streamConnections() {
-    return streamLinks().filter(link -> link.getClusterId() != null).map(NodeLink::getConnection).filter(connection -> !isRevoked(connection));
+    return streamLinks()
+        .filter(link -> link.getClusterId() != null)
+        .map(NodeLink::getConnection)
+        .filter(connection -> !isRevoked(connection));
   }
 
   private boolean isIgnored(NodeLink link) {

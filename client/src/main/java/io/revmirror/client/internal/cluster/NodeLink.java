@@ -15,7 +15,6 @@ import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.cluster.RevokedIdentities;
 import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.cluster.Welcome;
-import io.revmirror.protocol.commit.CommitWindow;
 import io.revmirror.protocol.delay.RecentLatencies;
 import io.revmirror.protocol.read.DelayProbe;
 import io.revmirror.protocol.rpc.RpcConnection;
@@ -233,7 +232,6 @@ public final class NodeLink implements RpcListener {
   boolean isLeader() {
     return topology.leaderId() == nodeId;
   }
-
 
   /** Returns the revoked names that the node has pushed, once for each push. */
   List<String> pollRevokedNames() {

@@ -1,6 +1,4 @@
 package io.revmirror.client.internal.peer;
-import io.revmirror.protocol.security.Identity;
-import java.util.function.Function;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -9,6 +7,7 @@ import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.protocol.security.Identity;
 import io.revmirror.protocol.snapshot.ChunkReply;
 import io.revmirror.protocol.snapshot.ChunkRequest;
 import io.revmirror.protocol.transfer.BandwidthBudget;
@@ -20,6 +19,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,7 +45,7 @@ final class SpoolService {
 
   private final EventLoop loop;
   private final Executor diskWorker;
-private final Function<Identity, @Nullable Failure> revocationCheck;
+  private final Function<Identity, @Nullable Failure> revocationCheck;
   private final List<PendingRequest> waitingRequests = new ArrayList<>();
   private final Deque<PendingRequest> readyRequests = new ArrayDeque<>();
   private boolean isWaitingForBudget;
@@ -53,8 +53,9 @@ private final Function<Identity, @Nullable Failure> revocationCheck;
   private @Nullable ChunkSpool spool;
   private @Nullable BandwidthBudget budget;
 
-  SpoolService(EventLoop loop, Executor diskWorker, Function<Identity, @Nullable Failure> revocationCheck) {
-this.revocationCheck = revocationCheck;
+  SpoolService(
+      EventLoop loop, Executor diskWorker, Function<Identity, @Nullable Failure> revocationCheck) {
+    this.revocationCheck = revocationCheck;
     this.loop = loop;
     this.diskWorker = diskWorker;
   }
@@ -161,8 +162,10 @@ this.revocationCheck = revocationCheck;
         chunk -> {
           activeReadCount--;
           // The request may have waited for its chunk.
-Failure refusal = revocationCheck.apply(request.connection().getIdentity());
-request.connection().send(request.requestId(), refusal != null ? refusal : new ChunkReply(chunk));
+          Failure refusal = revocationCheck.apply(request.connection().getIdentity());
+          request
+              .connection()
+              .send(request.requestId(), refusal != null ? refusal : new ChunkReply(chunk));
         },
         error -> {
           activeReadCount--;

@@ -46,6 +46,14 @@ public interface ReadBackend {
    */
   SourceView openView(long minRevision, long requestedRevision);
 
+  /**
+   * Like {@link #openView}, for the body of a transaction. Such a view never waits for a lost
+   * majority, because the transaction would then be a queued write (P9).
+   */
+  default SourceView openTransactionView(long minRevision, long requestedRevision) {
+    return openView(minRevision, requestedRevision);
+  }
+
   /** Returns whether {@link #openView} would now make its thread yield to the event loop. */
   default boolean isYieldNeeded() {
     return false;

@@ -59,13 +59,20 @@ final class ReadRouter {
     cluster.addChangeHandler(this::advanceOpenings);
   }
 
-  /** Sends the first request of a view to one node after another, until one answers. */
+  /**
+   * Sends the first request of a view to one node after another, until one answers. That of a
+   * transaction fails as soon as the majority is known to be lost.
+   */
   <R extends Message> CompletableFuture<OpenedView<R>> openView(
-      long viewId, Message request, Class<R> replyType, ToLongFunction<R> revisionGetter) {
+      long viewId,
+      boolean isTransaction,
+      Message request,
+      Class<R> replyType,
+      ToLongFunction<R> revisionGetter) {
     return startOperation(
         future -> {
           ViewOpening<R> opening =
-              new ViewOpening<>(viewId, request, replyType, revisionGetter, future);
+              new ViewOpening<>(viewId, isTransaction, request, replyType, revisionGetter, future);
           openings.add(opening);
           Futures.addCallback(future, (_, _) -> openings.remove(opening));
           opening.advance();
@@ -130,6 +137,7 @@ final class ReadRouter {
 
   private final class ViewOpening<R extends Message> {
     private final long viewId;
+    private final boolean isTransaction;
     private final Message request;
     private final Class<R> replyType;
     private final ToLongFunction<R> revisionGetter;
@@ -142,11 +150,13 @@ final class ReadRouter {
 
     ViewOpening(
         long viewId,
+        boolean isTransaction,
         Message request,
         Class<R> replyType,
         ToLongFunction<R> revisionGetter,
         CompletableFuture<OpenedView<R>> future) {
       this.viewId = viewId;
+      this.isTransaction = isTransaction;
       this.request = request;
       this.replyType = replyType;
       this.revisionGetter = revisionGetter;
@@ -158,6 +168,8 @@ final class ReadRouter {
       RevmirrorException mismatch = cluster.findHistoryMismatch();
       if (mismatch != null) {
         future.completeExceptionally(mismatch);
+      } else if (isTransaction && cluster.isQuorumLost()) {
+        future.completeExceptionally(cluster.createNoQuorumFailure());
       } else if (context.hasPassed(deadlineNanos)) {
         future.completeExceptionally(createTimeoutFailure());
       } else if (pendingLinks.isEmpty() || (context.hasPassed(hedgeNanos) && !detectSlowLink())) {
@@ -181,6 +193,15 @@ final class ReadRouter {
       }
       slowLinkEndNanos = context.getNanoTime() + SLOW_LINK_NANOS;
       return true;
+    }
+
+    /**
+     * A paused leader counts as reachable until its link has timed out. A node sends this code
+     * after 2 s, in which the others were asked too.
+     */
+    private boolean showsQuorumLoss(RpcException failure) {
+      return failure.getCode() == ErrorCode.NO_QUORUM
+          && pendingLinks.stream().noneMatch(link -> link.isReceivingMessage(HEDGE_DELAY_NANOS));
     }
 
     private RevmirrorException createTimeoutFailure() {
@@ -212,7 +233,7 @@ final class ReadRouter {
           failure -> {
             connection.push(new CloseView(viewId));
             pendingLinks.remove(link);
-            if (isNodeFailure(failure)) {
+            if (isNodeFailure(failure) && !(isTransaction && showsQuorumLoss(failure))) {
               lastFailure = failure;
               link.markSuspected();
             } else {

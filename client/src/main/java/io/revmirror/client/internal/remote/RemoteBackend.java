@@ -55,7 +55,12 @@ public final class RemoteBackend implements ReadBackend {
 
   @Override
   public SourceView openView(long minRevision, long requestedRevision) {
-    return createView(minRevision, requestedRevision);
+    return createView(minRevision, requestedRevision, /* isTransaction= */ false);
+  }
+
+  @Override
+  public SourceView openTransactionView(long minRevision, long requestedRevision) {
+    return createView(minRevision, requestedRevision, /* isTransaction= */ true);
   }
 
   @Override
@@ -69,7 +74,7 @@ public final class RemoteBackend implements ReadBackend {
    */
   void checkStaleness(long viewRevision, long openedNanos) {
     if (exceedsStalenessBound(openedNanos)) {
-      try (RemoteView current = createView(viewRevision, 0)) {
+      try (RemoteView current = createView(viewRevision, 0, /* isTransaction= */ false)) {
         if (current.getRevision() != viewRevision
             || exceedsStalenessBound(current.getOpenedNanos())) {
           throw StalenessBound.createStaleFailure(viewRevision);
@@ -89,9 +94,9 @@ public final class RemoteBackend implements ReadBackend {
     raiseMinReadRevision(revision);
   }
 
-  private RemoteView createView(long minRevision, long requestedRevision) {
+  private RemoteView createView(long minRevision, long requestedRevision, boolean isTransaction) {
     return new RemoteView(
-        this, router, lastViewId.incrementAndGet(), minRevision, requestedRevision);
+        this, router, lastViewId.incrementAndGet(), minRevision, requestedRevision, isTransaction);
   }
 
   private boolean exceedsStalenessBound(long openedNanos) {

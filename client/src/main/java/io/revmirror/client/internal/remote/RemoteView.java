@@ -49,6 +49,7 @@ final class RemoteView implements SourceView {
   private final long viewId;
   private final long minRevision;
   private final long requestedRevision;
+  private final boolean isTransaction;
 
   /** The first rows read. A read-modify-write needs them again, to keep unknown JSON members. */
   private final Map<ByteBuffer, StoredRow> cachedRows = new HashMap<>();
@@ -68,7 +69,9 @@ final class RemoteView implements SourceView {
       ReadRouter router,
       long viewId,
       long minRevision,
-      long requestedRevision) {
+      long requestedRevision,
+      boolean isTransaction) {
+    this.isTransaction = isTransaction;
     this.backend = backend;
     this.router = router;
     this.viewId = viewId;
@@ -220,7 +223,8 @@ final class RemoteView implements SourceView {
     requireOpen();
     if (connection == null) {
       ReadRouter.OpenedView<R> opened =
-          Futures.joinFuture(router.openView(viewId, request, replyType, revisionGetter));
+          Futures.joinFuture(
+              router.openView(viewId, isTransaction, request, replyType, revisionGetter));
       connection = opened.connection();
       long openedRevision = revisionGetter.applyAsLong(opened.reply());
       backend.acceptRevision(openedRevision, minRevision, requestedRevision);

@@ -101,7 +101,7 @@ final class BodyRunner<T extends @Nullable Object> {
 
   /** A fresh view is not asked for its revision, which would cost a remote one a round trip. */
   private SourceView openView(long minViewRevision) {
-    SourceView view = runner.backend.openView(minViewRevision, options.getMinRevision());
+    SourceView view = runner.backend.openTransactionView(minViewRevision, options.getMinRevision());
     unconfirmedRevision = isFresh ? 0 : view.getRevision();
     return view;
   }

@@ -6,19 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.client.internal.ScriptedCluster;
 import io.revmirror.client.internal.ScriptedNode;
-import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.cluster.Member;
-import io.revmirror.protocol.cluster.RevokedIdentities;
 import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.cluster.Welcome;
-import io.revmirror.protocol.commit.CommitWindow;
 import io.revmirror.protocol.read.DelayProbe;
 import io.revmirror.protocol.rpc.RpcConnection;
-import io.revmirror.protocol.security.Identity;
-import io.revmirror.protocol.security.Role;
 import io.revmirror.testkit.Machine;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -204,10 +199,6 @@ class ClusterConnectionsTest {
     assertThat(connections.createNoQuorumFailure().getCode())
         .isEqualTo(ErrorCode.PERMISSION_DENIED);
   }
-
-
-
-
 
   private int getLeaderId() {
     return connections.getLeader().getWelcome().nodeId();

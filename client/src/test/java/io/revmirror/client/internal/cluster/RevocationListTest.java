@@ -27,7 +27,8 @@ class RevocationListTest {
   void startClient() {
     cluster.nodes.forEach(
         node ->
-            node.getMachine().setIdentity(new Identity("node-" + node.getId(), Role.NODE, List.of())));
+            node.getMachine()
+                .setIdentity(new Identity("node-" + node.getId(), Role.NODE, List.of())));
     cluster.startClient();
   }
 
