@@ -8,6 +8,7 @@ import static io.revmirror.etcd.api.Compare.CompareResult.NOT_EQUAL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.client.admin.AdminClient;
+import io.revmirror.client.admin.RecoveryOptions;
 import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.etcd.api.Compare;
 import io.revmirror.etcd.api.KeyValue;
@@ -26,7 +27,7 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Comparisons on rows of the tail of a vouched log, through a follower. */
+/** Comparisons on rows of the tail of a recovered log, through a follower. */
 class EtcdAmbiguousRevisionTest extends ThreeNodeFixture {
   private static final List<Integer> NODE_IDS = List.of(1, 2, 3);
 
@@ -36,16 +37,16 @@ class EtcdAmbiguousRevisionTest extends ThreeNodeFixture {
   private final Map<String, Long> revisionsByKey = new HashMap<>();
 
   @BeforeEach
-  void vouchForTail() throws IOException {
+  void recoverWithTail() throws IOException {
     List.of("a", "b", "c", "d").forEach(key -> revisionsByKey.put(key, etcd.putRow(key, "tail")));
     for (int index = 0; index < LARGE_ROW_COUNT; index++) {
       revisionsByKey.put("large/", etcd.putRow("large/" + index, "x".repeat(1_000_000)));
     }
-    vouchForFirstNode();
+    recoverFromFirstNode();
   }
 
-  /** Destroys the other disks, and vouches for the whole log of node 1 as the tail. */
-  private void vouchForFirstNode() throws IOException {
+  /** Destroys the other disks, and recovers with the whole log of node 1 as the tail. */
+  private void recoverFromFirstNode() throws IOException {
     EmbeddedCluster store = cluster.getStore();
     Path lostDirectory = Files.createTempDirectory(directory, "lost");
     NODE_IDS.forEach(cluster::stopNode);
@@ -56,11 +57,11 @@ class EtcdAmbiguousRevisionTest extends ThreeNodeFixture {
       }
       store.startNode(nodeId);
     }
+    try (AdminClient admin = AdminClient.create(store.getEndpoints(), null)) {
+      admin.recover(RecoveryOptions.ofAbsentIds(List.of())).join();
+    }
     for (int nodeId : NODE_IDS) {
       cluster.restartServer(nodeId);
-    }
-    try (AdminClient admin = AdminClient.create(store.getEndpoints(), null)) {
-      admin.vouch(List.of()).join();
     }
     etcd.close();
     etcd = new EtcdConnection(cluster.getAddress(cluster.getFollowerId()));
@@ -73,7 +74,7 @@ class EtcdAmbiguousRevisionTest extends ThreeNodeFixture {
     assertThat(failure.getSucceeded()).isFalse();
     KeyValue row = failure.getResponses(0).getResponseRange().getKvs(0);
     assertThat(row.getValue()).isEqualTo(toBytes("tail"));
-    assertThat(row.getCreateRevision()).isEqualTo(revisionsByKey.get("a"));
+    assertThat(row.getCreateRevision()).isEqualTo(row.getModRevision());
     assertThat(putIf(compareMod("a", EQUAL, revisionsByKey.get("a"))).getSucceeded()).isFalse();
     assertThat(putIf(compareMod("a", EQUAL, row.getModRevision())).getSucceeded()).isTrue();
   }
@@ -110,7 +111,7 @@ class EtcdAmbiguousRevisionTest extends ThreeNodeFixture {
     etcd = new EtcdConnection(cluster.getAddress(2));
     etcd.putRow("a", "lost");
     long lostVersion = readRow("a").getVersion();
-    vouchForFirstNode();
+    recoverFromFirstNode();
     assertThat(readRow("a").getValue()).isEqualTo(toBytes("tail"));
     etcd.putRow("a", "later");
 
@@ -142,11 +143,10 @@ class EtcdAmbiguousRevisionTest extends ThreeNodeFixture {
 
     assertThat(isTrue(compareMod("large/", GREATER, lostRevision).setRangeEnd(toBytes("large0"))))
         .isTrue();
-    assertThat(readRow("d").getModRevision()).isEqualTo(revisionsByKey.get("d"));
   }
 
   @Test
-  void otherComparisonsWriteNothing() {
+  void comparisonsWriteNothing() {
     long revision = etcd.putRow("marker", "1");
 
     assertThat(isTrue(compareCreate("a", 0))).isFalse();

@@ -38,8 +38,9 @@ final class EtcdCluster implements AutoCloseable {
     restartServer(nodeId);
   }
 
-  /** Replaces the closed etcd server of a running node. */
+  /** Replaces the etcd server of a running node. */
   void restartServer(int nodeId) throws IOException {
+    servers.get(nodeId - 1).close();
     servers.set(nodeId - 1, startServer(nodeId));
   }
 

@@ -18,6 +18,7 @@ public final class AdminCommands {
         IdentityCommand.class,
         TransferLeadershipCommand.class,
         SafeToStopCommand.class,
+        RecoverCommand.class,
         VouchCommand.class);
   }
 }

@@ -1,39 +1,21 @@
 package io.revmirror.cli.admin;
 
-import io.revmirror.client.admin.AdminClient;
-import java.time.Duration;
+import io.revmirror.cli.command.Subcommand;
+import io.revmirror.cli.command.UsageException;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
+import picocli.CommandLine.Unmatched;
 
-@Command(
-    name = "vouch",
-    description = {
-      "Let recovering nodes elect a leader although their disks cannot be verified.",
-      "You assert that the absent nodes are stopped and that the remaining disks hold every commit. If they do not, commits are lost."
-    })
-final class VouchCommand extends AdminCommand {
-  record Result(List<Integer> vouchedIds, int leaderId) {}
-
-  @Option(
-      names = "--absent",
-      split = ",",
-      paramLabel = "ID",
-      description = "The members that are permanently lost.")
-  List<Integer> absentIds = new ArrayList<>();
-
-  @Option(names = "--timeout", paramLabel = "SECONDS", description = "Default: ${DEFAULT-VALUE}.")
-  int timeoutSeconds = 30;
+/** Names the replacement of a command that older runbooks use during an outage. */
+@Command(name = "vouch", hidden = true)
+final class VouchCommand extends Subcommand {
+  @Unmatched List<String> arguments = new ArrayList<>();
 
   @Override
-  void runWithClient(AdminClient admin) {
-    Duration timeout = toTimeout(timeoutSeconds);
-    absentIds.forEach(AdminCommand::requireNodeId);
-    List<Integer> vouchedIds = admin.vouch(absentIds, timeout).join();
-    int leaderId = admin.waitForLeader(timeout).join().id();
-    printResult(
-        new Result(vouchedIds, leaderId),
-        "vouched for nodes %s; node %d is the leader".formatted(vouchedIds, leaderId));
+  protected void run() {
+    throw new UsageException(
+        "`vouch` was replaced; preview `revmirror recover %s`, then add --yes"
+            .formatted(arguments.isEmpty() ? "[--absent IDS]" : String.join(" ", arguments)));
   }
 }

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,8 @@ public final class ServerCommand extends NodeCommand {
       description = "The cluster that an empty node joins. Default: that of most other --members.")
   @Nullable UUID clusterId;
 
+  private boolean isWarmUpStarted;
+
   /** Until there is a node to stop, a signal exits with 0. */
   public static void setStartupStopAction() {
     ShutdownDelay.setStopAction(() -> ExitCode.OK);
@@ -59,20 +62,33 @@ public final class ServerCommand extends NodeCommand {
     try (Environment environment = SystemEnvironment.create(getTlsConfig());
         StoreNode node = StoreNode.start(config, environment)) {
       ShutdownDelay.setStopAction(() -> stopNode(node));
-      try (MonitoringServer _ =
-              MonitoringServer.start(
-                  selectEndpoint(httpEndpoint, config, ClusterLayout.HTTP_PORT_OFFSET),
-                  node,
-                  List.copyOf(config.members().values()),
-                  environment.getTlsReloader().orElse(null));
-          EtcdServer _ =
-              EtcdServer.start(
-                  selectEndpoint(etcdEndpoint, config, ClusterLayout.ETCD_PORT_OFFSET),
-                  node.getService().join(),
-                  environment)) {
-        startWarmUp(environment);
-        node.getTermination().join();
+      while (serveUntilStopped(node, config, environment)) {
+        LOGGER.info("Restarting the etcd API and the monitoring server after a recovery");
       }
+      node.getTermination().join();
+    }
+  }
+
+  /** Returns whether the node has restarted. */
+  private boolean serveUntilStopped(StoreNode node, NodeConfig config, Environment environment)
+      throws IOException {
+    CompletableFuture<Boolean> restart = node.getRestart();
+    try (MonitoringServer _ =
+            MonitoringServer.start(
+                selectEndpoint(httpEndpoint, config, ClusterLayout.HTTP_PORT_OFFSET),
+                node,
+                List.copyOf(config.members().values()),
+                environment.getTlsReloader().orElse(null));
+        EtcdServer _ =
+            EtcdServer.start(
+                selectEndpoint(etcdEndpoint, config, ClusterLayout.ETCD_PORT_OFFSET),
+                node.getService().join(),
+                environment)) {
+      if (!isWarmUpStarted) {
+        isWarmUpStarted = true;
+        startWarmUp(environment);
+      }
+      return restart.join();
     }
   }
 

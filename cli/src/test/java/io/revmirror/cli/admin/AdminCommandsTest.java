@@ -54,7 +54,9 @@ class AdminCommandsTest {
         .containsPattern("\n3 +127.0.0.1:\\d+ +unreachable +no\n");
     assertThat(runForError("safe-to-stop 1")).isEqualTo("NOT_READY");
     assertThat(runForError("ready --timeout 0")).isEqualTo("NOT_READY");
-    assertThat(runForError("vouch --absent 3")).isEqualTo("PRECONDITION_FAILED");
+    assertThat(runForError("recover --absent 3 --yes")).isEqualTo("PRECONDITION_FAILED");
+    assertThat(CommandRun.start(cluster.getEndpoints(), "vouch", "--absent", 3).waitForError())
+        .contains("`revmirror recover --absent 3`");
 
     cluster.close();
     assertThat(runForError("status")).isEqualTo("UNAVAILABLE");

@@ -108,11 +108,11 @@ abstract class BackupFixture {
     cluster.startNode(1).getService().join();
   }
 
-  /** Vouches for {@code diskCopy} with its whole log as the tail, and returns a new revision. */
-  long vouchAndCommit(Path diskCopy) throws IOException {
+  /** Recovers from {@code diskCopy} with its whole log as the tail, and returns a new revision. */
+  long recoverAndCommit(Path diskCopy) throws IOException {
     Files.deleteIfExists(diskCopy.resolve("commit-hint"));
     restoreDisk(diskCopy, cluster.getDataDirectory(1));
-    runCommand("vouch").waitForJson(0);
+    runCommand("recover --yes").waitForJson(0);
     reconnectClient();
     return commitWrites("", "key=new");
   }

@@ -39,7 +39,7 @@ class LostHistoryTest extends BackupFixture {
 
   @Test
   void revertAfterACompactionSkipsEveryRow() throws IOException {
-    vouchAndCompact();
+    recoverAndCompact();
 
     assertThat(applyWholePlan(REVERT).waitForJson(0).get("skipped_causes"))
         .map(JsonNode::asText)
@@ -54,7 +54,7 @@ class LostHistoryTest extends BackupFixture {
 
   @Test
   void backupAfterACompactionStopsInsteadOfRecordingAGap() throws IOException {
-    vouchAndCompact();
+    recoverAndCompact();
     assertBackupStops();
   }
 
@@ -69,9 +69,9 @@ class LostHistoryTest extends BackupFixture {
     }
   }
 
-  private void vouchAndCompact() throws IOException {
+  private void recoverAndCompact() throws IOException {
     loseCommits(cluster.getDataDirectory(1), () -> commitWrites("", "lost=1"));
-    runCommand("vouch").waitForJson(0);
+    runCommand("recover --yes").waitForJson(0);
     reconnectClient();
     commitWrites("", "other=1");
     runCommand("compact").waitForJson(0);

@@ -9,19 +9,19 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A job's rows are in the tail of a vouched log, so the first guard on each renumbers it. */
+/** A job's rows are in the tail of a recovered log, so the store renumbers them. */
 class RenumberedRowsTest extends BackupFixture {
   @BeforeEach
-  void vouchForJob() throws IOException {
+  void recoverWithJob() throws IOException {
     commitWrites("", "a=old", "b=old");
     assertThat(commitWrites("job", "a=job", "b=job", "c=job")).isEqualTo(3);
     waitUntilSaved();
-    vouchAndCommit(copyDisk(cluster.getDataDirectory(1)));
+    recoverAndCommit(copyDisk(cluster.getDataDirectory(1)));
   }
 
   @Test
   void revertSkipsOnlyTheRowOfAnotherWriter() {
-    commitWrites("renumber rows after a vouch", "b=job");
+    commitWrites("renumber rows after a recovery", "b=job");
 
     JsonNode result =
         applyWholePlan("revert --with-reason=job --from-revision=3 --to-revision=3").waitForJson(0);
@@ -30,13 +30,14 @@ class RenumberedRowsTest extends BackupFixture {
     assertThat(readRows()).isEqualTo(Map.of("a", "old", "b", "job", "key", "new"));
     waitUntilSaved();
     assertThat(runOnBackup("history a").waitForJson(0).get("changes"))
-        .filteredOn(change -> change.get("reason").asText().equals("renumber rows after a vouch"))
+        .filteredOn(
+            change -> change.get("reason").asText().equals("renumber rows after a recovery"))
         .map(change -> change.get("value").asText())
         .containsExactly("job");
   }
 
   @Test
-  void bodyThatGuardsTheRevisionOfItsOwnReadRunsAgain() {
+  void bodyThatGuardsTheRevisionOfItsOwnReadRunsOnce() {
     var result =
         client.write(
             TransactionOptions.DEFAULT,
@@ -46,7 +47,7 @@ class RenumberedRowsTest extends BackupFixture {
               transaction.put(ROWS, "a", "edited");
             });
 
-    assertThat(result.attemptCount()).isEqualTo(2);
+    assertThat(result.attemptCount()).isEqualTo(1);
     assertThat(readRows()).containsEntry("a", "edited");
   }
 }

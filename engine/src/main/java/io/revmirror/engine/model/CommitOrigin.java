@@ -18,11 +18,14 @@ public record CommitOrigin(Instant time, String identity, String reason) {
   public static final int MAX_REASON_BYTES = 256;
 
   /** The reason of a commit for which {@link #isRenumbering} holds. */
-  public static final String RENUMBERING_REASON = "renumber rows after a vouch";
+  public static final String RENUMBERING_REASON = "renumber rows after a recovery";
+
+  private static final String RENUMBERING_REASON_OF_0_5_0 = "renumber rows after a vouch";
 
   /** Returns whether the store put rows with their own values, to replace ambiguous revisions. */
   public boolean isRenumbering() {
-    return identity.isEmpty() && reason.equals(RENUMBERING_REASON);
+    return identity.isEmpty()
+        && (reason.equals(RENUMBERING_REASON) || reason.equals(RENUMBERING_REASON_OF_0_5_0));
   }
 
   /** Returns whether {@code reason} is within {@link #MAX_REASON_BYTES}. */

@@ -85,6 +85,11 @@ public record SnapshotManifest(
         clusterId, revision, historyHash, digest, catalog, chunks, newAttachment);
   }
 
+  public SnapshotManifest withClusterId(UUID newClusterId) {
+    return new SnapshotManifest(
+        newClusterId, revision, historyHash, digest, catalog, chunks, attachment);
+  }
+
   private static int computeChecksum(byte[] bytes, int from, int toExclusive) {
     CRC32C checksum = new CRC32C();
     checksum.update(bytes, from, toExclusive - from);

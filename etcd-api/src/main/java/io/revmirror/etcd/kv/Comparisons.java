@@ -4,9 +4,9 @@ import com.google.protobuf.ByteString;
 import io.revmirror.engine.RowReader;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.etcd.api.Compare;
+import io.revmirror.etcd.call.EtcdErrors;
 import io.revmirror.etcd.call.EtcdMessages;
 import io.revmirror.protocol.read.SkippedRange;
-import io.revmirror.server.validation.AmbiguousRevisionException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
@@ -17,30 +17,25 @@ final class Comparisons {
 
   private Comparisons() {}
 
-  /**
-   * Returns whether all {@code compares} hold.
-   *
-   * @throws AmbiguousRevisionException also for those after a failed one, so that a single retry
-   *     succeeds
-   */
+  /** Returns whether all {@code compares} hold. */
   static boolean evaluateComparisons(
       List<Compare> compares, RowReader rows, List<SkippedRange> skippedRanges) {
-    AmbiguousRowCollector collector = new AmbiguousRowCollector(skippedRanges);
-    boolean succeeded = true;
     for (Compare compare : compares) {
-      if (succeeded || collector.mayReferToLostCommit(compare)) {
-        succeeded &= evaluateComparison(compare, rows, collector);
+      if (!evaluateComparison(compare, rows, skippedRanges)) {
+        return false;
       }
     }
-    collector.requireNoRows();
-    return succeeded;
+    return true;
   }
 
   /** Every row of the range must match. Without a row, the numbers are 0 and no value matches. */
   private static boolean evaluateComparison(
-      Compare compare, RowReader rows, AmbiguousRowCollector collector) {
+      Compare compare, RowReader rows, List<SkippedRange> skippedRanges) {
     Predicate<StoredRow> matcher =
-        row -> collector.collectRow(compare, row) || matchesRow(compare, row);
+        row -> {
+          requireRenumbered(compare, row, skippedRanges);
+          return matchesRow(compare, row);
+        };
     boolean matchesWithoutRow =
         compare.getTarget() != Compare.CompareTarget.VALUE && matchesRow(compare, ABSENT_ROW);
     if (compare.getRangeEnd().isEmpty()) {
@@ -56,6 +51,22 @@ final class Comparisons {
           return matches.getPlain();
         });
     return matches.getPlain();
+  }
+
+  /**
+   * A lost commit may have had the revision of a row of a recovered tail. A read can see such a row
+   * until the leader has renumbered it, which it does before it accepts commits.
+   */
+  private static void requireRenumbered(
+      Compare compare, StoredRow row, List<SkippedRange> skippedRanges) {
+    long revision =
+        switch (compare.getTarget()) {
+          case CREATE -> row.createRevision();
+          case MOD -> row.modRevision();
+          case VERSION, VALUE, LEASE, UNRECOGNIZED -> 0;
+        };
+    EtcdErrors.requireCondition(
+        !SkippedRange.requiresRenumbering(revision, skippedRanges), EtcdErrors.NO_LEADER);
   }
 
   private static boolean matchesRow(Compare compare, StoredRow row) {

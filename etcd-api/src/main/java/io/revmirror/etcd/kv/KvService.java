@@ -32,7 +32,6 @@ import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.security.Role;
 import io.revmirror.server.service.StoreService;
-import io.revmirror.server.validation.AmbiguousRevisionException;
 import io.revmirror.server.validation.CommitDraft;
 import io.revmirror.server.validation.CommitException;
 import io.revmirror.server.validation.CostLimitException;
@@ -209,10 +208,7 @@ public final class KvService implements BindableService {
         .build();
   }
 
-  /**
-   * A read that proves expensive starts again in its client's turn, on a view at least as new. One
-   * that compares ambiguous revisions starts again once the leader has renumbered the rows.
-   */
+  /** A read that proves expensive starts again in its client's turn, on a view at least as new. */
   private CompletableFuture<EncodedTxnResponse> runRead(
       Caller caller,
       TxnRequest request,
@@ -234,24 +230,6 @@ public final class KvService implements BindableService {
                   ? CompletableFuture.supplyAsync(
                       expensiveRead, store.getReadExecutor(caller.clientId()))
                   : CompletableFuture.failedFuture(error);
-            })
-        .exceptionallyCompose(
-            error -> {
-              if (!(error.getCause() instanceof AmbiguousRevisionException ambiguity)) {
-                return CompletableFuture.failedFuture(error);
-              }
-              TxnRequest renumbering =
-                  AmbiguousRowCollector.createRenumberingRequest(ambiguity.getRows());
-              return writes
-                  .submitRead(createLeaderRequest(caller, renumbering), context)
-                  .thenCompose(
-                      _ ->
-                          runRead(
-                              caller,
-                              request,
-                              memory,
-                              context,
-                              CompletableFuture.completedFuture(store.openLocalView())));
             });
   }
 

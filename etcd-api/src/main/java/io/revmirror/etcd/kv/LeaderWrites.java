@@ -71,12 +71,6 @@ final class LeaderWrites {
         .thenCompose(admission -> submitAdmitted(request, admission, context, call));
   }
 
-  /** Runs a transaction without writes on the leader. It needs no admission. Thread-safe. */
-  CompletableFuture<EncodedTxnResponse> submitRead(LeaderRequest request, Context context) {
-    Deadline deadline = Deadline.after(Procedure.TIMEOUT_NANOS, NANOSECONDS);
-    return callLeader(request, KvService.SMALL_RESPONSE_BYTES, deadline, context);
-  }
-
   /**
    * Returns whether {@code error} shows that this node cannot forward until its certificate is
    * renewed. A client cannot reconnect to such a node, so neither an election nor a timeout on a

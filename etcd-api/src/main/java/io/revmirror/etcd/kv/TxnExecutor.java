@@ -23,7 +23,6 @@ import io.revmirror.etcd.api.TxnRequest;
 import io.revmirror.etcd.call.EtcdMessages;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.read.SkippedRange;
-import io.revmirror.server.validation.AmbiguousRevisionException;
 import io.revmirror.server.validation.CommitDraft;
 import io.revmirror.server.validation.CommitException;
 import io.revmirror.server.validation.CostMeter;
@@ -36,8 +35,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Executes one validated transaction. It fails only with {@link CommitException}, which keeps its
- * code and message when the leader returns it to another node, or with {@link
- * AmbiguousRevisionException}, which only the leader can handle.
+ * code and message when the leader returns it to another node.
  */
 final class TxnExecutor {
 

@@ -117,7 +117,9 @@ final class WatcherGroup implements BatchSubscriber {
         });
   }
 
-  /** A watcher that continues after a skipped revision may have seen commits that a vouch lost. */
+  /**
+   * A watcher that continues after a skipped revision may have seen commits that a recovery lost.
+   */
   private void cancelSkippedWatchers(ChangeBatch batch) {
     for (Watcher watcher : getWatchers()) {
       long deliveredRevision = watcher.getDeliveredRevision();

@@ -8,11 +8,13 @@ import io.revmirror.protocol.Message;
  */
 public sealed interface AdminRequest extends Message
     permits AddMemberRequest,
+        ChangedKeysRequest,
         CheckpointRequest,
+        RecoverRequest,
+        RecoveryStatusRequest,
         RemoveMemberRequest,
         RevocationRequest,
         SafeToStopRequest,
         StatusRequest,
         TransferLeadershipRequest,
-        VerifyRequest,
-        VouchRequest {}
+        VerifyRequest {}

@@ -10,7 +10,7 @@ import java.util.List;
  * read, so the round trip covers its links to the client and to the leader, and its own lag.
  *
  * @param revision 0 in a request; in a reply, the revision that such a read would have
- * @param skippedRanges in a reply, the revisions that vouches and restores have skipped
+ * @param skippedRanges in a reply, the revisions that recoveries and restores have skipped
  */
 public record DelayProbe(long revision, List<SkippedRange> skippedRanges) implements Message {
   public DelayProbe(long revision) {

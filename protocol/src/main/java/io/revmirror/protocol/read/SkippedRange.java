@@ -7,26 +7,31 @@ import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The revisions that a vouch or a restore skipped, both bounds excluded. The store has no commit
+ * The revisions that a recovery or a restore skipped, both bounds excluded. The store has no commit
  * with such a revision, so any commit that had one is lost.
  */
 public record SkippedRange(long afterRevision, long beforeRevision, Tail tail) {
   /** In a skipping batch: the clock, the mark, the compact revision and an empty list. */
   private static final int PRECEDING_METADATA_VARINT_COUNT = 4;
 
-  /** The {@code vouchTerm} of a range that precedes the cluster. No vouch has so low a term. */
+  /** The {@code vouchTerm} of a range that precedes a restore. No vouch had so low a term. */
   private static final long RESTORE_TERM = 1;
 
+  private static final long RECOVERY_TERM = 0;
+
   /**
-   * The commits before a range that the vouch committed without knowing whether they had been. A
+   * The commits before a range that a recovery committed without knowing whether they had been. A
    * lost leader may have given their revisions to other commits.
    *
    * @param committedRevision the revision that precedes them
-   * @param lastLogTerm the last term of the vouched log, which agrees with every commit up to it
-   * @param vouchTerm a term above all lost ones, and not above that of the vouch
+   * @param lastLogTerm 0, except after a {@code vouch} of 0.5.0. Only clients of that version read
+   *     it.
+   * @param vouchTerm the same, or the kind of the range: {@link #RECOVERY_TERM} or {@link
+   *     #RESTORE_TERM}
    * @param hasIntactMajority whether a majority of undamaged disks rules out such a leader
    */
   public record Tail(
@@ -35,6 +40,15 @@ public record SkippedRange(long afterRevision, long beforeRevision, Tail tail) {
   /** Creates a range with an empty tail. */
   public SkippedRange(long afterRevision, long beforeRevision) {
     this(afterRevision, beforeRevision, new Tail(afterRevision, 0, 0, true));
+  }
+
+  /** Returns the range that follows a recovered log which ends at {@code lastRevision}. */
+  public static SkippedRange ofRecovery(
+      long committedRevision, long lastRevision, long firstRevision, boolean hasIntactMajority) {
+    return new SkippedRange(
+        lastRevision,
+        firstRevision,
+        new Tail(committedRevision, 0, RECOVERY_TERM, hasIntactMajority));
   }
 
   /** Returns this range as a restored cluster holds it, whose terms start again. */
@@ -65,7 +79,7 @@ public record SkippedRange(long afterRevision, long beforeRevision, Tail tail) {
     return readFrom(reader);
   }
 
-  /** Returns whether a vouch in the current cluster has skipped {@code revision}. */
+  /** Returns whether a recovery since the last restore has skipped {@code revision}. */
   public static boolean isLost(long revision, List<SkippedRange> ranges) {
     return containsRevision(revision, ranges, /* isRestored= */ false);
   }
@@ -104,18 +118,31 @@ public record SkippedRange(long afterRevision, long beforeRevision, Tail tail) {
 
   /** Returns whether {@code revision}, without its term, may name a kept or a lost commit. */
   public static boolean isAmbiguous(long revision, List<SkippedRange> ranges) {
-    Tail tail = findTail(revision, ranges);
-    return tail != null && !tail.hasIntactMajority;
+    return isInTail(revision, ranges, range -> !range.tail.hasIntactMajority);
   }
 
-  private static @Nullable Tail findTail(long revision, List<SkippedRange> ranges) {
+  /** Returns whether a row with {@code revision} must get another before a guard may compare it. */
+  public static boolean requiresRenumbering(long revision, List<SkippedRange> ranges) {
+    return isInTail(revision, ranges, SkippedRange::hasRenumberedTail);
+  }
+
+  /** A recovery renumbers every tail, because a disk that was rolled back counts as undamaged. */
+  public boolean hasRenumberedTail() {
+    return tail.committedRevision < afterRevision
+        && (!tail.hasIntactMajority || tail.vouchTerm == RECOVERY_TERM);
+  }
+
+  private static boolean isInTail(
+      long revision, List<SkippedRange> ranges, Predicate<SkippedRange> filter) {
     for (int index = 0; index < ranges.size(); index++) {
       SkippedRange range = ranges.get(index);
-      if (revision > range.tail.committedRevision && revision <= range.afterRevision) {
-        return range.tail;
+      if (revision > range.tail.committedRevision
+          && revision <= range.afterRevision
+          && filter.test(range)) {
+        return true;
       }
     }
-    return null;
+    return false;
   }
 
   /**
@@ -129,7 +156,7 @@ public record SkippedRange(long afterRevision, long beforeRevision, Tail tail) {
 
   /** Returns why an operation on the ambiguous {@code revision} is refused. */
   public static String describeAmbiguity(long revision) {
-    return "a vouch may have lost another commit of revision " + revision;
+    return "a recovery may have lost another commit of revision " + revision;
   }
 
   /**
@@ -138,7 +165,7 @@ public record SkippedRange(long afterRevision, long beforeRevision, Tail tail) {
    * @param isSkipped false for a revision of a tail, whose commit may have been kept
    */
   public static String describeLoss(long revision, boolean isSkipped) {
-    return "a vouch "
+    return "a recovery "
         + (isSkipped ? "has" : "may have")
         + " lost the commit of revision "
         + revision;

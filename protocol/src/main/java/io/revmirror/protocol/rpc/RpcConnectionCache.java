@@ -51,7 +51,7 @@ public final class RpcConnectionCache {
     }
   }
 
-  private synchronized CompletableFuture<RpcConnection> getOrOpenConnection(Endpoint endpoint) {
+  public synchronized CompletableFuture<RpcConnection> getOrOpenConnection(Endpoint endpoint) {
     CompletableFuture<RpcConnection> connection = connections.get(endpoint);
     if (connection == null
         || connection.isCompletedExceptionally()

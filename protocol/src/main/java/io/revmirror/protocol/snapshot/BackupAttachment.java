@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The state that a backup's manifest holds besides rows and indexes.
  *
  * @param revocations null in a backup from before 0.4.0, whose attachment is empty
- * @param skippedRanges the revisions that vouches and restores have skipped
+ * @param skippedRanges the revisions that recoveries and restores have skipped
  */
 public record BackupAttachment(
     @Nullable RevokedIdentities revocations, List<SkippedRange> skippedRanges) {

@@ -6,8 +6,13 @@ import io.revmirror.protocol.Message;
 import io.revmirror.protocol.MessageType;
 import io.revmirror.protocol.Success;
 import io.revmirror.protocol.admin.AddMemberRequest;
+import io.revmirror.protocol.admin.ChangedKeys;
+import io.revmirror.protocol.admin.ChangedKeysRequest;
 import io.revmirror.protocol.admin.CheckpointRequest;
 import io.revmirror.protocol.admin.NodeStatus;
+import io.revmirror.protocol.admin.RecoverRequest;
+import io.revmirror.protocol.admin.RecoveryStatus;
+import io.revmirror.protocol.admin.RecoveryStatusRequest;
 import io.revmirror.protocol.admin.RemoveMemberRequest;
 import io.revmirror.protocol.admin.RevocationRequest;
 import io.revmirror.protocol.admin.SafeToStopRequest;
@@ -15,7 +20,6 @@ import io.revmirror.protocol.admin.StatusRequest;
 import io.revmirror.protocol.admin.TransferLeadershipRequest;
 import io.revmirror.protocol.admin.VerifyReply;
 import io.revmirror.protocol.admin.VerifyRequest;
-import io.revmirror.protocol.admin.VouchRequest;
 import io.revmirror.protocol.cluster.ClusterHistory;
 import io.revmirror.protocol.cluster.ForwardedPayload;
 import io.revmirror.protocol.cluster.Hello;
@@ -158,8 +162,12 @@ final class MessageRegistry {
           new MessageType<>(
               127, TransferLeadershipRequest.class, TransferLeadershipRequest::readFrom),
           new MessageType<>(128, SafeToStopRequest.class, SafeToStopRequest::readFrom),
-          new MessageType<>(129, VouchRequest.class, VouchRequest::readFrom),
           new MessageType<>(135, RevocationRequest.class, RevocationRequest::readFrom),
+          new MessageType<>(140, RecoveryStatusRequest.class, _ -> new RecoveryStatusRequest()),
+          new MessageType<>(141, RecoveryStatus.class, RecoveryStatus::readFrom),
+          new MessageType<>(142, RecoverRequest.class, RecoverRequest::readFrom),
+          new MessageType<>(143, ChangedKeysRequest.class, ChangedKeysRequest::readFrom),
+          new MessageType<>(144, ChangedKeys.class, ChangedKeys::readFrom),
           // 160 to 169: traces.
           new MessageType<>(160, TraceRequest.class, TraceRequest::readFrom),
           new MessageType<>(161, TraceReply.class, TraceReply::readFrom),

@@ -3,17 +3,19 @@ package io.revmirror.server.admin;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.admin.AddMemberRequest;
 import io.revmirror.protocol.admin.AdminRequest;
+import io.revmirror.protocol.admin.ChangedKeysRequest;
 import io.revmirror.protocol.admin.CheckpointRequest;
 import io.revmirror.protocol.admin.CommitLatency;
 import io.revmirror.protocol.admin.MirrorStatus;
 import io.revmirror.protocol.admin.NodeStatus;
+import io.revmirror.protocol.admin.RecoverRequest;
+import io.revmirror.protocol.admin.RecoveryStatusRequest;
 import io.revmirror.protocol.admin.RemoveMemberRequest;
 import io.revmirror.protocol.admin.RevocationRequest;
 import io.revmirror.protocol.admin.SafeToStopRequest;
 import io.revmirror.protocol.admin.StatusRequest;
 import io.revmirror.protocol.admin.TransferLeadershipRequest;
 import io.revmirror.protocol.admin.VerifyRequest;
-import io.revmirror.protocol.admin.VouchRequest;
 import io.revmirror.protocol.commit.Committed;
 import io.revmirror.raft.RefusedException;
 import io.revmirror.server.consensus.CoreLoop;
@@ -39,16 +41,19 @@ public final class AdminService {
   private final StatusReporter statusReporter;
   private final MembershipOperations membership;
   private final ReplicaVerifier verifier;
-  private final VouchOperation vouchOperation;
+  private final RecoveryService recovery;
   private volatile Supplier<CommitLatency> latencySupplier = () -> CommitLatency.NONE;
 
   public AdminService(
-      RaftDriver driver, Executor worker, Supplier<List<MirrorStatus>> mirrorSupplier) {
+      RaftDriver driver,
+      Executor worker,
+      Supplier<List<MirrorStatus>> mirrorSupplier,
+      Runnable restarter) {
     this.driver = driver;
     coreLoop = driver.getContext().coreLoop();
     statusReporter = new StatusReporter(driver, mirrorSupplier);
     membership = new MembershipOperations(driver);
-    vouchOperation = new VouchOperation(driver);
+    recovery = new RecoveryService(driver, restarter);
     verifier = new ReplicaVerifier(driver, worker);
   }
 
@@ -79,7 +84,7 @@ public final class AdminService {
         () -> {
           try {
             if (!fence.refuseIfOutdated(request, receiver)) {
-              executeRequest(request, fence, receiver);
+              executeRequest(request, receiver);
             }
           } catch (RefusedException | CommitException e) {
             receiver.accept(FailureReplies.fromException(e));
@@ -96,8 +101,7 @@ public final class AdminService {
             () -> receiver.accept(statusReporter.createStatus(latencySupplier.get(), diskProblem)));
   }
 
-  private void executeRequest(
-      AdminRequest request, RequestFence fence, Consumer<Message> receiver) {
+  private void executeRequest(AdminRequest request, Consumer<Message> receiver) {
     switch (request) {
       case StatusRequest _ ->
           driver
@@ -118,7 +122,11 @@ public final class AdminService {
       case TransferLeadershipRequest transfer ->
           receiver.accept(membership.transferLeadership(transfer.nodeId()));
       case SafeToStopRequest check -> membership.checkSafeToStop(check, receiver);
-      case VouchRequest vouch -> vouchOperation.startVouch(vouch, fence, receiver);
+      case RecoveryStatusRequest _ -> receiver.accept(recovery.reportStatus());
+      case RecoverRequest recover -> recovery.recoverNode(recover, receiver);
+      case ChangedKeysRequest keys ->
+          FailureReplies.sendWhenDone(
+              ChangedKeysScan.listKeys(driver.getStorage().getFeed(), keys), receiver);
     }
   }
 }

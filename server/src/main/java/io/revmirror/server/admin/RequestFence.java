@@ -7,9 +7,9 @@ import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.admin.AddMemberRequest;
 import io.revmirror.protocol.admin.AdminRequest;
+import io.revmirror.protocol.admin.RecoverRequest;
 import io.revmirror.protocol.admin.RemoveMemberRequest;
 import io.revmirror.protocol.admin.RevocationRequest;
-import io.revmirror.protocol.admin.VouchRequest;
 import io.revmirror.server.consensus.RaftHandle;
 import java.util.function.Consumer;
 
@@ -18,8 +18,8 @@ import java.util.function.Consumer;
  *
  * <p>A request follows the handshake of its connection, so its sender was still running then. A
  * request that changes the membership therefore applies only to the membership entry that was
- * current at the handshake, and only for {@link #MAX_DELAY_NANOS} or, if it is a vouch, for its
- * timeout. A caller that still waits repeats it on a new connection.
+ * current at the handshake, and only for {@link #MAX_DELAY_NANOS}. A caller that still waits
+ * repeats it on a new connection.
  */
 public final class RequestFence {
   private static final long MAX_DELAY_NANOS = SECONDS.toNanos(2);
@@ -36,18 +36,12 @@ public final class RequestFence {
     membershipIndex = raft.getMembershipIndex();
   }
 
-  /** Returns the time since the handshake, which is at least the age of any request. */
-  long getAgeNanos() {
-    return raft.getContext().getNanoTime() - handshakeNanos;
-  }
-
   /** Answers an outdated {@code request} and returns true. Runs on the core loop. */
   boolean refuseIfOutdated(AdminRequest request, Consumer<Message> receiver) {
     boolean isOutdated =
         switch (request) {
-          case AddMemberRequest _, RemoveMemberRequest _, RevocationRequest _ ->
-              isOutdatedAfter(MAX_DELAY_NANOS);
-          case VouchRequest vouch -> isOutdatedAfter(vouch.getTimeoutNanos());
+          case AddMemberRequest _, RemoveMemberRequest _, RevocationRequest _, RecoverRequest _ ->
+              isOutdated();
           default -> false;
         };
     if (isOutdated) {
@@ -59,7 +53,8 @@ public final class RequestFence {
     return isOutdated;
   }
 
-  private boolean isOutdatedAfter(long maxAgeNanos) {
-    return raft.getMembershipIndex() != membershipIndex || getAgeNanos() > maxAgeNanos;
+  private boolean isOutdated() {
+    return raft.getMembershipIndex() != membershipIndex
+        || raft.getContext().getNanoTime() - handshakeNanos > MAX_DELAY_NANOS;
   }
 }

@@ -33,7 +33,7 @@ import java.util.stream.Collectors;
  */
 final class StatusReporter {
   private static final String DAMAGED_MAJORITY_ADVICE =
-      "If most voters have lost their disks, restore a backup, or accept a loss of commits with `revmirror vouch`";
+      "If most voters have lost their disks, restore a backup, or accept a loss of commits with `revmirror recover`";
 
   private static final int MAX_SEEN_NAME_COUNT = 10_000;
 
@@ -197,12 +197,12 @@ final class StatusReporter {
     if (!absentIds.isEmpty()) {
       return "cannot prove that its disk is current, so an election needs every member; unreachable nodes: "
           + absentIds
-          + ". Start them. If they are permanently lost and the other disks are current, run `revmirror vouch --absent "
+          + ". Start them. If they are permanently lost and the other disks are current, run `revmirror recover --absent "
           + absentIds
           + "`";
     }
     return raft.diskState() == DiskState.DAMAGED
-        ? "its disk was empty or damaged. " + DAMAGED_MAJORITY_ADVICE
+        ? "its disk was empty, damaged or copied. " + DAMAGED_MAJORITY_ADVICE
         : "cannot prove that its disk is current, and waits for an election among all members";
   }
 }

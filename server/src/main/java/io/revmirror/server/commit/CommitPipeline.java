@@ -90,8 +90,7 @@ public final class CommitPipeline {
         new Batcher(state, pending, config.minCheckpointIntervalBytes(), environment, proposer);
     EtcdDeletionWindow etcdDeletions = new EtcdDeletionWindow(state, pending, batcher);
     this.sessions = new PendingSessions(state.copySessions(), pending, batcher, environment);
-    Committer committer =
-        new Committer(pending, sessions, batcher, etcdDeletions, config.maxCommitBytes());
+    Committer committer = new Committer(pending, sessions, batcher, etcdDeletions);
     this.pacer = new Pacer(mirrorLag, environment.nanoTime());
     this.scheduler =
         new OperationScheduler(

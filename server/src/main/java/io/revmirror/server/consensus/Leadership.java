@@ -35,6 +35,7 @@ public final class Leadership {
   private final Runnable drainScheduler;
   private final Failure notLeader;
   private final WorkerPool evaluationWorker;
+  private final TailRenumberer renumberer;
   private @Nullable CommitPipeline pipeline;
   private long pipelineTerm;
 
@@ -57,6 +58,14 @@ public final class Leadership {
     this.drainScheduler = drainScheduler;
     evaluationWorker =
         context.environment().createWorkerPool("node-" + context.getNodeId() + "-evaluate", 1);
+    renumberer =
+        new TailRenumberer(
+            context,
+            replica,
+            evaluationWorker,
+            this::canProposeAfter,
+            this::proposeInEpoch,
+            drainScheduler);
     notLeader =
         new Failure(ErrorCode.NOT_LEADER, "node " + context.getNodeId() + " is not the leader");
   }
@@ -120,6 +129,9 @@ public final class Leadership {
   void tick() {
     if (pipeline != null) {
       pipeline.tick();
+    } else {
+      // A follower scans too, so that its election needs no scan.
+      renumberer.advanceScan();
     }
   }
 
@@ -146,6 +158,9 @@ public final class Leadership {
       proposeSkip(revision, raft.getMembership().vouchedLog());
       return;
     }
+    if (!renumberer.advanceScan()) {
+      return;
+    }
     pipelineTerm = raft.getTerm();
     pipeline =
         new CommitPipeline(
@@ -158,7 +173,7 @@ public final class Leadership {
             this::proposeBatch);
   }
 
-  /** Skips the revisions that a vouch may have lost, before any other commit can take one. */
+  /** Completes a {@code vouch} of 0.5.0 that was interrupted before it had skipped revisions. */
   private void proposeSkip(long lastRevision, VouchedLog log) {
     if (skipTerm != raft.getTerm()) {
       skipTerm = raft.getTerm();
@@ -177,9 +192,21 @@ public final class Leadership {
     context.coreLoop().checkThread();
     closePipelineIfDeposed();
     if (pipeline != null) {
-      raft.propose(startEpochIfFirst(batch).getBytes());
-      drainScheduler.run();
+      proposeInEpoch(batch);
     }
+  }
+
+  private void proposeInEpoch(ChangeBatch batch) {
+    raft.propose(startEpochIfFirst(batch).getBytes());
+    drainScheduler.run();
+  }
+
+  /** Returns whether a batch that this node proposes now directly follows {@code revision}. */
+  private boolean canProposeAfter(long revision) {
+    return raft.isLeaderReady()
+        && replica.getPublishedIndex() == raft.getLastPosition().index()
+        && replica.getState().getEngine().getRevision() == revision
+        && revision >= raft.getMembership().minRevision();
   }
 
   /** A term without commits needs no epoch, and a node of 0.5.0 cannot decode one. */

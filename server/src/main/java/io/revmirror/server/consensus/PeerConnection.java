@@ -69,6 +69,7 @@ final class PeerConnection implements ConnectionHandler {
   private boolean isEstablished;
   private long processId;
   private boolean isVersionRefused;
+  private boolean isClusterRefused;
   private boolean isConnectionRefused;
   private long ageTicks;
   private long silentTicks;
@@ -130,6 +131,11 @@ final class PeerConnection implements ConnectionHandler {
 
   Identity getIdentity() {
     return requireNonNull(connection).getIdentity();
+  }
+
+  /** Returns whether the peer belongs to another cluster. */
+  boolean isClusterRefused() {
+    return isClusterRefused;
   }
 
   boolean isVersionRefused() {
@@ -236,6 +242,8 @@ final class PeerConnection implements ConnectionHandler {
     } else {
       isVersionRefused =
           message instanceof Failure refusal && refusal.code() == ErrorCode.UNSUPPORTED_VERSION;
+      isClusterRefused =
+          message instanceof Failure refusal && refusal.code() == ErrorCode.CLUSTER_MISMATCH;
       closeCause =
           switch (message) {
             case Welcome welcome -> "that endpoint belongs to node " + welcome.nodeId();

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,7 @@ final class PeerLinks implements PeerConnection.Listener {
   private final SortedMap<Integer, List<Integer>> configuredIdsByNode = new TreeMap<>();
   private final SortedMap<Integer, PeerLink> links = new TreeMap<>();
   private boolean hasEndpointChanged;
+  private Consumer<Endpoint> foreignPeerListener = _ -> {};
 
   PeerLinks(
       NodeContext context,
@@ -172,6 +174,10 @@ final class PeerLinks implements PeerConnection.Listener {
     links.values().forEach(PeerLink::close);
   }
 
+  void setForeignPeerListener(Consumer<Endpoint> listener) {
+    foreignPeerListener = listener;
+  }
+
   @Override
   public void onAccepted(PeerConnection connection) {
     getOrCreateLink(connection.getPeerId()).addPendingConnection(connection);
@@ -247,6 +253,10 @@ final class PeerLinks implements PeerConnection.Listener {
     raft.setConnectionRefused(
         connection.getPeerId(),
         link.isConnectionRefused() && context.config().listenEndpoint().equals(ownEndpoint));
+    Endpoint endpoint = link.getEndpoint();
+    if (connection.isClusterRefused() && endpoint != null) {
+      context.coreLoop().runGuarded(() -> foreignPeerListener.accept(endpoint));
+    }
     if (isDisconnected) {
       context.coreLoop().runGuarded(() -> raft.onPeerDisconnected(connection.getPeerId()));
       drainScheduler.run();

@@ -17,6 +17,7 @@ import io.revmirror.server.quota.QuotaMonitor;
 import io.revmirror.server.storage.NodeStorage;
 import io.revmirror.server.trace.NodeTimeline;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,7 +63,8 @@ public final class RaftDriver {
             context.config().raft(),
             opened.raftState(),
             context.environment().getRandom(),
-            context.getNanoTime());
+            context.getNanoTime(),
+            storage.getDirectory().getRecovery().getMinLogTerm());
     replica = new Replica(context, raft, storage, opened.checkpoint(), this::scheduleDrain);
     leadership = new Leadership(context, raft, replica, storage.getFeed(), this::scheduleDrain);
     readBarrier = new ReadBarrier(context, raft, this::scheduleDrain);
@@ -150,6 +152,11 @@ public final class RaftDriver {
     return peers.hasLink(nodeId, peerId);
   }
 
+  /** {@code listener} receives the endpoint of each peer that belongs to another cluster. */
+  public void setForeignPeerListener(Consumer<Endpoint> listener) {
+    peers.setForeignPeerListener(listener);
+  }
+
   public boolean isPeerConnected(int nodeId) {
     context.coreLoop().checkThread();
     return peers.isConnected(nodeId);
@@ -231,7 +238,8 @@ public final class RaftDriver {
     publishRevocations();
     replica.applyEntries(output.committedEntries(), this::onCommitted, this::onApplied);
     leadership.updatePipeline(quotaMonitor.getRestriction());
-    // Until the skip after a vouch is published, a read could not tell that a revision is lost.
+    // Until the skip after a vouch of 0.5.0 is published, a read could not tell that a revision is
+    // lost.
     boolean isSkipPending =
         replica.getState().getEngine().getRevision() < raft.getMembership().minRevision();
     readBarrier.completeReads(output.readIndex(), isSkipPending ? -1 : replica.getPublishedIndex());

@@ -37,19 +37,16 @@ public final class Committer {
   private final PendingSessions sessions;
   private final Batcher batcher;
   private final EtcdDeletionWindow etcdDeletions;
-  private final RowRenumberer renumberer;
 
   public Committer(
       PendingState pending,
       PendingSessions sessions,
       Batcher batcher,
-      EtcdDeletionWindow etcdDeletions,
-      int maxCommitBytes) {
+      EtcdDeletionWindow etcdDeletions) {
     this.pending = pending;
     this.sessions = sessions;
     this.batcher = batcher;
     this.etcdDeletions = etcdDeletions;
-    this.renumberer = new RowRenumberer(maxCommitBytes);
   }
 
   /** Evaluates and decides {@code operation}, within the limit of the pending state's meter. */
@@ -83,7 +80,7 @@ public final class Committer {
     try {
       decision =
           switch (operation.validate(evaluation)) {
-            case ValidationResult.Valid valid -> commitChanges(operation, valid);
+            case ValidationResult.Valid valid -> commitChanges(operation, valid.changes());
             case ValidationResult.Invalid invalid -> new Decision.Rejected(invalid.cause());
             case ValidationResult.Answered _ -> Decision.ANSWERED;
           };
@@ -94,17 +91,13 @@ public final class Committer {
     return decision;
   }
 
-  private Decision commitChanges(WriteOperation operation, ValidationResult.Valid valid) {
-    ChangeSet changes = valid.changes();
-    if (!valid.isRenumbering()) {
-      CommitException violation =
-          operation.isLimitedByQuotas() ? pending.checkQuotas(changes) : null;
-      if (violation != null) {
-        return new Decision.Rejected(violation);
-      }
-      if (operation.tryAwaitRetryLock(changes)) {
-        return Postponed.RETRY_LOCK;
-      }
+  private Decision commitChanges(WriteOperation operation, ChangeSet changes) {
+    CommitException violation = operation.isLimitedByQuotas() ? pending.checkQuotas(changes) : null;
+    if (violation != null) {
+      return new Decision.Rejected(violation);
+    }
+    if (operation.tryAwaitRetryLock(changes)) {
+      return Postponed.RETRY_LOCK;
     }
     if (pending.isLocked(changes)) {
       return Postponed.EVALUATION_LOCK;
@@ -112,10 +105,6 @@ public final class Committer {
     RuntimeException refusal = operation.checkAdmission();
     if (refusal != null) {
       return new Decision.Refused(refusal);
-    }
-    if (valid.isRenumbering()) {
-      batcher.addCommit(TransactionId.NONE, RowRenumberer.AUTHOR, changes);
-      return Postponed.RENUMBERED;
     }
     acceptChanges(operation, changes);
     return new Decision.Accepted(changes);
@@ -136,10 +125,10 @@ public final class Committer {
   }
 
   /** Runs on any thread. */
-  private ValidationResult evaluateChanges(
+  private static ValidationResult evaluateChanges(
       Function<PendingState, ChangeSet> evaluator, PendingState state) {
     try {
-      return renumberer.evaluateOrRenumber(evaluator, state);
+      return new ValidationResult.Valid(evaluator.apply(state));
     } catch (CostLimitException e) {
       throw e;
     } catch (RuntimeException e) {

@@ -27,8 +27,6 @@ public sealed interface Decision {
     /** It would invalidate the reads of a retry. The retry lock's queue holds it. */
     RETRY_LOCK,
     /** It would outdate a repeated {@link Evaluation}, and must wait until that ends. */
-    EVALUATION_LOCK,
-    /** The ambiguous rows that it compares have been renumbered. */
-    RENUMBERED
+    EVALUATION_LOCK
   }
 }

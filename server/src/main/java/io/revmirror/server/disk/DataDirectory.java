@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,9 @@ public final class DataDirectory implements Closeable {
   public static final String CHECKPOINT_PREFIX = "checkpoint-";
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
   private static final String IDENTITY_FILE = "identity";
+  private static final String RECOVERY_FILE = "recovery";
+  private static final String SUCCESSOR_FILE = "successor";
+  private static final String RETIRED_DIRECTORY_PREFIX = "retired-by-";
   private static final String LOCK_FILE = "lock";
   private static final String RESTORE_FILE = "restoring";
 
@@ -39,6 +43,7 @@ public final class DataDirectory implements Closeable {
   private final Path path;
   private final NodeIdentity identity;
   private final Closeable lock;
+  private volatile RecoveryRecord recovery = RecoveryRecord.NONE;
 
   private DataDirectory(Disk disk, Path path, NodeIdentity identity) throws IOException {
     this.disk = disk;
@@ -62,6 +67,7 @@ public final class DataDirectory implements Closeable {
                 + path
                 + " holds an interrupted restore; repeat the restore, or empty it");
       }
+      directory.readRecovery();
       directory.claimIdentity();
       for (String name : directory.listDataFiles(SnapshotFileWriter.TEMPORARY_SUFFIX)) {
         disk.delete(path.resolve(name));
@@ -115,7 +121,7 @@ public final class DataDirectory implements Closeable {
 
   /** Returns the owner of the directory, or null if no readable file names one. */
   public static @Nullable NodeIdentity readIdentity(Disk disk, Path path) throws IOException {
-    for (String name : List.of(IDENTITY_FILE, HARD_STATE_FILE)) {
+    for (String name : List.of(RECOVERY_FILE, IDENTITY_FILE, HARD_STATE_FILE)) {
       StateRecord record = StateRecord.readFile(disk, path.resolve(name));
       if (record != null) {
         return record.identity();
@@ -131,6 +137,7 @@ public final class DataDirectory implements Closeable {
 
   private static boolean isNodeFile(String name) {
     return name.equals(IDENTITY_FILE)
+        || name.equals(RECOVERY_FILE)
         || name.equals(HARD_STATE_FILE)
         || name.matches(DATA_FILE_PATTERN);
   }
@@ -138,6 +145,95 @@ public final class DataDirectory implements Closeable {
   public void completeRestore() throws IOException {
     disk.rename(path.resolve(RESTORE_FILE), path.resolve(UNOPENED_RESTORE_FILE));
     sync();
+  }
+
+  public RecoveryRecord getRecovery() {
+    return recovery;
+  }
+
+  /** Returns whether files of {@code clusterId} are valid here, as a predecessor's are. */
+  public boolean isOwnClusterId(UUID clusterId) {
+    return clusterId.equals(identity.clusterId()) || recovery.predecessorIds().contains(clusterId);
+  }
+
+  /** Returns the clusters that the directory belonged to before recoveries, without locking it. */
+  public static List<UUID> readPredecessorIds(Disk disk, Path path) throws IOException {
+    return readRecovery(disk, path).predecessorIds();
+  }
+
+  /** Saves {@code record}. From the next start on, the directory belongs to {@code clusterId}. */
+  public void writeRecovery(UUID clusterId, RecoveryRecord record) throws IOException {
+    writeRecord(path, RECOVERY_FILE, createRecoveryFile(clusterId, record));
+    recovery = record;
+  }
+
+  /** Makes every later start fail, and returns the explanation. */
+  public String markReplaced(UUID successorId) throws IOException {
+    writeState(SUCCESSOR_FILE, new ByteWriter().writeUuid(successorId));
+    return describeReplacement(successorId);
+  }
+
+  /** Moves the log and the checkpoints into a subdirectory, on which the node could start. */
+  public void retireDataFiles() throws IOException {
+    StateRecord hardState = StateRecord.readFile(disk, path.resolve(HARD_STATE_FILE));
+    if (hardState != null) {
+      Path retiredPath = createRetiredDirectory();
+      writeRecord(retiredPath, HARD_STATE_FILE, hardState);
+      RecoveryRecord record = RecoveryRecord.ofPredecessors(recovery.predecessorIds());
+      writeRecord(
+          retiredPath, RECOVERY_FILE, createRecoveryFile(hardState.identity().clusterId(), record));
+    }
+    retireFiles(listDataFiles(""));
+  }
+
+  /** Keeps the quarantined files, which a node deletes once it counts as undamaged. */
+  public void retireQuarantinedFiles() throws IOException {
+    retireFiles(listDataFiles(QUARANTINE_SUFFIX));
+  }
+
+  private void retireFiles(List<String> names) throws IOException {
+    if (names.isEmpty()) {
+      return;
+    }
+    Path retiredPath = createRetiredDirectory();
+    LOGGER.warn(
+        "Moving {} files into {}; delete it once it is not needed", names.size(), retiredPath);
+    for (String name : names) {
+      disk.rename(path.resolve(name), retiredPath.resolve(name));
+    }
+    disk.syncDirectory(retiredPath);
+    sync();
+  }
+
+  private Path createRetiredDirectory() throws IOException {
+    Path retiredPath = path.resolve(RETIRED_DIRECTORY_PREFIX + identity.clusterId());
+    disk.createDirectories(retiredPath);
+    return retiredPath;
+  }
+
+  private StateRecord createRecoveryFile(UUID clusterId, RecoveryRecord record) {
+    return new StateRecord(
+        new NodeIdentity(clusterId, identity.nodeId()), record.encode().toByteArray());
+  }
+
+  private static RecoveryRecord readRecovery(Disk disk, Path path) throws IOException {
+    StateRecord record = StateRecord.readFile(disk, path.resolve(RECOVERY_FILE));
+    return record == null
+        ? RecoveryRecord.NONE
+        : RecoveryRecord.readFrom(new ByteReader(record.payload()));
+  }
+
+  private void readRecovery() throws IOException {
+    recovery = readRecovery(disk, path);
+    ByteReader successor = readState(SUCCESSOR_FILE);
+    if (successor != null) {
+      throw new IOException(describeReplacement(successor.readUuid()));
+    }
+  }
+
+  private String describeReplacement(UUID successorId) {
+    return "cluster %s was recovered as %s without node %d; keep a copy of %s, which may hold lost commits, then empty it and add the machine with a new node id"
+        .formatted(identity.clusterId(), successorId, identity.nodeId(), path);
   }
 
   public Path getPath() {
@@ -177,21 +273,27 @@ public final class DataDirectory implements Closeable {
   /** Returns the payload of a state file, or null if it is absent, damaged or another node's. */
   public @Nullable ByteReader readState(String name) throws IOException {
     StateRecord record = StateRecord.readFile(disk, path.resolve(name));
-    return record != null && record.identity().equals(identity)
+    return record != null
+            && record.identity().nodeId() == identity.nodeId()
+            && isOwnClusterId(record.identity().clusterId())
         ? new ByteReader(record.payload())
         : null;
   }
 
   /** Replaces a state file atomically and durably. */
   public void writeState(String name, ByteWriter payload) throws IOException {
-    Path temporaryPath = path.resolve(name + SnapshotFileWriter.TEMPORARY_SUFFIX);
+    writeRecord(path, name, new StateRecord(identity, payload.toByteArray()));
+  }
+
+  private void writeRecord(Path directory, String name, StateRecord record) throws IOException {
+    Path temporaryPath = directory.resolve(name + SnapshotFileWriter.TEMPORARY_SUFFIX);
     try (DiskFile file = disk.openForWriting(temporaryPath)) {
       file.truncate(0);
-      file.write(0, new StateRecord(identity, payload.toByteArray()).encode());
+      file.write(0, record.encode());
       file.sync();
     }
-    disk.rename(temporaryPath, path.resolve(name));
-    sync();
+    disk.rename(temporaryPath, directory.resolve(name));
+    disk.syncDirectory(directory);
   }
 
   /** Overwrites a state file of a fixed size without a sync. A power loss may undo or damage it. */
@@ -283,7 +385,8 @@ public final class DataDirectory implements Closeable {
       throw new IOException(
           "data directory " + path + " belongs to " + owner + ", expected " + identity);
     }
-    if (readState(IDENTITY_FILE) == null) {
+    StateRecord record = StateRecord.readFile(disk, path.resolve(IDENTITY_FILE));
+    if (record == null || !record.identity().equals(identity)) {
       writeState(IDENTITY_FILE, new ByteWriter());
     }
   }

@@ -18,7 +18,7 @@ public record StateRecord(NodeIdentity identity, byte[] payload) {
   private static final int FORMAT_VERSION = 1;
 
   private static final int HEADER_BYTES = 28;
-  private static final int MAX_BYTES = 4096;
+  private static final int MAX_BYTES = 16 << 20;
 
   /**
    * Returns the record in {@code path}, or null if the file is absent or damaged.

@@ -2,8 +2,11 @@ package io.revmirror.server.log;
 
 import io.revmirror.engine.disk.DiskFile;
 import io.revmirror.raft.model.EntryType;
+import io.revmirror.raft.model.HardState;
 import io.revmirror.raft.model.LogEntry;
+import io.revmirror.raft.model.LogPosition;
 import io.revmirror.raft.model.LogSummary;
+import io.revmirror.raft.model.LogWrite;
 import io.revmirror.server.disk.DataDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -74,6 +77,32 @@ public final class LogRecovery {
     return summary;
   }
 
+  /**
+   * Makes this the undamaged log of a founding member, which has acknowledged nothing yet.
+   *
+   * @param foundingEntries appended only if the log ends at {@code position}. Otherwise it has them
+   *     already, or has changed, so that another recovery must plan again.
+   */
+  public void foundCluster(
+      MarkerFile markerFile,
+      LogPosition checkpoint,
+      LogPosition position,
+      List<LogEntry> foundingEntries)
+      throws IOException {
+    boolean isReset = acceptedSegments.isEmpty() || !index.containsPosition(checkpoint);
+    LogPosition lastPosition = isReset ? checkpoint : index.getLastPosition();
+    List<LogEntry> entries = lastPosition.equals(position) ? foundingEntries : List.of();
+    HardState hardState = HardStateFile.readHardState(directory).withDamaged(false);
+    SegmentSource segments = () -> new SegmentSource.NewSegment(++lastSegmentNumber, 0, false);
+    try (LogWriter writer = new LogWriter(directory, markerFile, index, segments, lastSequence)) {
+      writer.executeWrites(
+          List.of(new LogWrite(0, null, hardState, isReset ? checkpoint : null, entries, null)));
+      lastSequence = writer.getLastSequence();
+    }
+    membershipEntries.tailMap(lastPosition.index(), false).clear();
+    recordMemberships(entries);
+  }
+
   LogIndex getIndex() {
     return index;
   }
@@ -135,14 +164,18 @@ public final class LogRecovery {
       EntryGroup group, long number, int offset, int groupBytes, int fileBytes) {
     index.addGroup(group, number, offset, groupBytes, fileBytes);
     membershipEntries.tailMap(group.base().index(), false).clear();
-    for (LogEntry entry : group.entries()) {
+    recordMemberships(group.entries());
+    lastSequence = group.sequence();
+    lastGroupOffset = offset;
+    lastGroupBytes = groupBytes;
+  }
+
+  private void recordMemberships(List<LogEntry> entries) {
+    for (LogEntry entry : entries) {
       if (entry.type() == EntryType.MEMBERSHIP) {
         membershipEntries.put(entry.index(), entry);
       }
     }
-    lastSequence = group.sequence();
-    lastGroupOffset = offset;
-    lastGroupBytes = groupBytes;
   }
 
   private void classifyRemainder(byte[] bytes, long number, int validBytes) throws IOException {

@@ -64,6 +64,10 @@ final class LogWriter implements Closeable {
     }
   }
 
+  long getLastSequence() {
+    return lastSequence;
+  }
+
   @Override
   public void close() throws IOException {
     try (markerFile) {

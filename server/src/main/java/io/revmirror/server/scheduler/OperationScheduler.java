@@ -126,7 +126,6 @@ public final class OperationScheduler {
       case TOO_EXPENSIVE ->
           workerQueue.addOperation(operation, hasPriority, environment.nanoTime());
       case EVALUATION_LOCK -> workerQueue.addBlockedOperation(operation);
-      case RENUMBERED -> enqueue(operation.getClientId(), operation);
       case RETRY_LOCK -> {} // It returns through enqueueWithPriority.
     }
   }

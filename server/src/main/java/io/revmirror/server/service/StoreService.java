@@ -267,7 +267,10 @@ public final class StoreService {
     return result;
   }
 
-  /** Returns the revisions that vouches have skipped, at least up to every opened view. */
+  /**
+   * Returns the revisions that recoveries and restores have skipped, at least up to every opened
+   * view.
+   */
   public List<SkippedRange> getSkippedRanges() {
     return raft.getSkippedRanges();
   }

@@ -56,7 +56,7 @@ public final class OutcomeResolver {
             && SkippedRange.isAmbiguous(resolved.revision(), state.getSkippedRanges())
         ? new Failure(
             ErrorCode.OUTCOME_EXPIRED,
-            "a vouch has applied %s at revision %d, but it may have been reported as not committed before"
+            "a recovery has applied %s at revision %d, but it may have been reported as not committed before"
                 .formatted(id, resolved.revision()))
         : reply;
   }

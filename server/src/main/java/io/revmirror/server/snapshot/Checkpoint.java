@@ -4,9 +4,13 @@ import io.revmirror.engine.disk.SnapshotFile;
 import io.revmirror.engine.snapshot.SnapshotManifest;
 import java.nio.file.Path;
 
-/** An open, durable checkpoint file that includes the log up to {@code logIndex}. */
-record Checkpoint(Path path, SnapshotFile file, long logIndex) {
+/**
+ * An open, durable checkpoint file that includes the log up to {@code logIndex}.
+ *
+ * @param manifest names the present cluster, also if a predecessor wrote the file
+ */
+record Checkpoint(Path path, SnapshotFile file, SnapshotManifest manifest, long logIndex) {
   SnapshotManifest getManifest() {
-    return file.getManifest();
+    return manifest;
   }
 }

@@ -170,12 +170,13 @@ public final class CheckpointStore implements Closeable {
   void addCheckpoint(Path path) throws IOException {
     SnapshotFile file = SnapshotFile.open(directory.getDisk(), path);
     try {
-      if (!file.getManifest().clusterId().equals(getClusterId())) {
+      if (!directory.isOwnClusterId(file.getManifest().clusterId())) {
         throw new MalformedDataException("it belongs to cluster " + file.getManifest().clusterId());
       }
       long logIndex = CheckpointAttachment.decode(file.getManifest()).metadata().position().index();
       synchronized (this) {
-        checkpoints.add(new Checkpoint(path, file, logIndex));
+        checkpoints.add(
+            new Checkpoint(path, file, file.getManifest().withClusterId(getClusterId()), logIndex));
         checkpoints.sort(Comparator.comparingLong(Checkpoint::logIndex));
       }
     } catch (MalformedDataException e) {

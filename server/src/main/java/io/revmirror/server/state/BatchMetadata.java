@@ -8,6 +8,7 @@ import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.protocol.read.SkippedRange;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param skippedRange the revisions that the batch skips, if any
  * @param etcdDeletions those that followed the batch's commits, and that a later commit must record
  * @param epochId the id of the epoch that the batch starts, or 0
+ * @param predecessorId the cluster that a recovery continues with this batch, if any
  */
 public record BatchMetadata(
     long clockMillis,
@@ -28,7 +30,8 @@ public record BatchMetadata(
     List<SessionChange> sessionChanges,
     @Nullable SkippedRange skippedRange,
     List<EtcdDeletion> etcdDeletions,
-    long epochId) {
+    long epochId,
+    @Nullable UUID predecessorId) {
   private static final BatchMark[] MARKS = BatchMark.values();
 
   public BatchMetadata(
@@ -43,7 +46,7 @@ public record BatchMetadata(
       List<SessionChange> sessionChanges,
       @Nullable SkippedRange skippedRange,
       List<EtcdDeletion> etcdDeletions) {
-    this(clockMillis, mark, compactRevision, sessionChanges, skippedRange, etcdDeletions, 0);
+    this(clockMillis, mark, compactRevision, sessionChanges, skippedRange, etcdDeletions, 0, null);
   }
 
   /** Returns a copy of {@code batch} that starts an epoch. The history hash does not change. */
@@ -59,7 +62,8 @@ public record BatchMetadata(
                 original.sessionChanges,
                 original.skippedRange,
                 original.etcdDeletions,
-                epochId)
+                epochId,
+                original.predecessorId)
             .encode(Arrays.copyOf(bytes, prefixLength)));
   }
 
@@ -73,7 +77,8 @@ public record BatchMetadata(
             reader.readList(SessionChange::readFrom),
             batch.skipsRevisions() ? SkippedRange.readFrom(reader) : null,
             reader.hasRemaining() ? reader.readList(EtcdDeletion::readFrom) : List.of(),
-            reader.hasRemaining() ? reader.readLong() : 0);
+            reader.hasRemaining() ? reader.readLong() : 0,
+            reader.hasRemaining() ? reader.readUuid() : null);
     reader.requireEnd();
     return metadata;
   }
@@ -90,11 +95,15 @@ public record BatchMetadata(
     if (skippedRange != null) {
       skippedRange.writeTo(writer);
     }
-    if (!etcdDeletions.isEmpty() || epochId != 0) {
+    boolean hasEpochField = epochId != 0 || predecessorId != null;
+    if (!etcdDeletions.isEmpty() || hasEpochField) {
       writer.writeList(etcdDeletions, EtcdDeletion::writeTo);
     }
-    if (epochId != 0) {
+    if (hasEpochField) {
       writer.writeLong(epochId);
+    }
+    if (predecessorId != null) {
+      writer.writeUuid(predecessorId);
     }
     return writer.toByteArray();
   }

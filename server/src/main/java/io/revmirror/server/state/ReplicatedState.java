@@ -3,15 +3,11 @@ package io.revmirror.server.state;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.batch.ChangeBatch;
-import io.revmirror.engine.batch.ChangeBatchBuilder;
 import io.revmirror.engine.batch.ChangeCursor;
-import io.revmirror.engine.batch.CommitAuthor;
 import io.revmirror.engine.batch.EtcdDeletion;
-import io.revmirror.engine.batch.OriginSection;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.model.IndexCatalog;
-import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.cluster.ClusterHistory;
 import io.revmirror.protocol.read.SkippedRange;
 import io.revmirror.server.stream.History;
@@ -80,7 +76,10 @@ public final class ReplicatedState {
           history.withEpoch(new ClusterHistory.Epoch(metadata.epochId(), batch.getBaseRevision()));
     }
     if (range != null) {
-      history = history.withSkippedRanges(List.of(range));
+      history =
+          metadata.predecessorId() == null
+              ? history.withSkippedRanges(List.of(range))
+              : history.createSuccessor(metadata.predecessorId(), range);
     }
     onHistoryUpdated.run();
     if (range != null) {
@@ -109,23 +108,11 @@ public final class ReplicatedState {
     return metadata.mark();
   }
 
-  /**
-   * Returns an empty commit that takes the published state across {@code range}. It compacts the
-   * etcd history, because a watcher may have seen lost commits.
-   */
+  /** Returns the commit that takes the published state across {@code range}, in this cluster. */
   public ChangeBatch createSkippingBatch(SkippedRange range, long timeMillis) {
-    long revision = range.beforeRevision();
-    OriginSection origins = new OriginSection();
-    origins.addCommit(CommitAuthor.STORE);
-    BatchMetadata metadata =
-        new BatchMetadata(
-            sessions.getClockMillis(), BatchMark.NONE, revision, List.of(), range, List.of());
     try (EngineView view = engine.openView()) {
-      return new ChangeBatchBuilder(view.getRevision(), view.getHistoryHash())
-          .skipToRevision(revision)
-          .beginCommit(TransactionId.NONE)
-          .endCommit()
-          .build(metadata.encode(origins.finishSection(timeMillis)));
+      return new SkippingBatch(view.getRevision(), view.getHistoryHash(), getClockMillis())
+          .build(range, /* predecessorId= */ null, timeMillis);
     }
   }
 
@@ -170,7 +157,7 @@ public final class ReplicatedState {
     return compactRevision;
   }
 
-  /** Returns the revisions that vouches and restores have skipped. Thread-safe. */
+  /** Returns the revisions that recoveries and restores have skipped. Thread-safe. */
   public List<SkippedRange> getSkippedRanges() {
     return history.skippedRanges();
   }
@@ -194,6 +181,11 @@ public final class ReplicatedState {
     try (EngineView view = engine.openView()) {
       return view.getDataBytes();
     }
+  }
+
+  /** See {@link BatchMetadata#clockMillis}. */
+  public long getClockMillis() {
+    return sessions.getClockMillis();
   }
 
   public SessionTable copySessions() {

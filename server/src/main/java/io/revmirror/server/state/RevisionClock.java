@@ -10,7 +10,7 @@ import java.util.random.RandomGenerator;
  * Selects the revision with which a store continues after it may have lost commits.
  *
  * <p>That is the Unix time in microseconds. No cluster commits a million revisions a second, so it
- * exceeds every lost revision, also of a history that itself began with a restore or a vouch.
+ * exceeds every lost revision, also of a history that itself began with a restore or a recovery.
  */
 public final class RevisionClock {
   /** No release existed before this time. */
@@ -27,8 +27,8 @@ public final class RevisionClock {
   }
 
   /**
-   * Returns the revision that follows a vouch for a log that ends at {@code lastRevision}. Without
-   * a usable clock it is random, so that two vouches for one disk continue far apart.
+   * Returns the revision that follows a recovery of a log that ends at {@code lastRevision}.
+   * Without a usable clock it is random, so that two recoveries from one disk continue far apart.
    */
   public static long drawRevisionAfter(long lastRevision, long timeMillis, RandomGenerator random) {
     return isBehind(timeMillis, lastRevision)

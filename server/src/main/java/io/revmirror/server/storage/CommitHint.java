@@ -10,7 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a lower bound of the committed revision across restarts, so that a vouch treats few
+ * Keeps a lower bound of the committed revision across restarts, so that a recovery treats few
  * revisions as ambiguous. The file is never synced: without it, the bound is the checkpoint.
  */
 public final class CommitHint {

@@ -19,6 +19,7 @@ import io.revmirror.raft.model.SnapshotMetadata;
 import io.revmirror.server.disk.BackgroundIo;
 import io.revmirror.server.disk.DataDirectory;
 import io.revmirror.server.disk.NodeIdentity;
+import io.revmirror.server.disk.RecoveryRecord;
 import io.revmirror.server.log.DurableLog;
 import io.revmirror.server.log.LogIndex;
 import io.revmirror.server.snapshot.CheckpointStore;
@@ -32,6 +33,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -273,6 +275,20 @@ public final class NodeStorage {
   /** Core loop only. */
   public boolean isWritingCheckpoint() {
     return checkpointWriter.isWriting();
+  }
+
+  /** Returns whether a download runs, or has saved a checkpoint beyond {@code logIndex}. */
+  public boolean mayHaveCheckpointAfter(long logIndex) {
+    return isDownloading || checkpoints.getNewestLogIndex() > logIndex;
+  }
+
+  /** See {@link DataDirectory#writeRecovery}. The future completes on a worker. */
+  public CompletableFuture<RecoveryRecord> saveRecovery(UUID clusterId, RecoveryRecord record) {
+    return submitTask(
+        () -> {
+          directory.writeRecovery(clusterId, record);
+          return record;
+        });
   }
 
   /** Returns the directory, for state files. Thread-safe. */

@@ -113,6 +113,11 @@ public final class ChangeFeed implements History {
     return head.revision();
   }
 
+  /** Returns the history hash at {@link #getRevision}. */
+  public long getHistoryHash() {
+    return head.historyHash();
+  }
+
   /** Returns the lowest revision after which a subscription can start. */
   public long getOldestRevision() {
     return Math.max(storedRevision, compactedRevision);

@@ -21,16 +21,12 @@ final class CommitBudget {
     this.maxCommitBytes = maxCommitBytes;
   }
 
-  long getBytesAfterChange(int payloadBytes) {
-    return writtenBytes + CHANGE_OVERHEAD_BYTES + payloadBytes;
-  }
-
   void raiseLimitToMaximum() {
     maxCommitBytes = Limits.MAX_COMMIT_BYTES;
   }
 
   void chargeChange(int payloadBytes) {
-    writtenBytes = getBytesAfterChange(payloadBytes);
+    writtenBytes += CHANGE_OVERHEAD_BYTES + payloadBytes;
     requireRoom(0);
   }
 

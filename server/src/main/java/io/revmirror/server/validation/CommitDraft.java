@@ -79,11 +79,6 @@ public final class CommitDraft implements RowReader {
     return rows.countRows(range);
   }
 
-  /** Returns what the writes so far and a renumbering of {@code row} count toward the limit. */
-  public long getBytesAfterRenumbering(StoredRow row) {
-    return budget.getBytesAfterChange(RowChange.getDataBytes(row));
-  }
-
   public CostMeter getMeter() {
     return meter;
   }
@@ -113,19 +108,6 @@ public final class CommitDraft implements RowReader {
     long version =
         current == null ? 1 : current.version() + (current.modRevision() < commitRevision ? 1 : 0);
     replaceRow(key, current, new StoredRow(key, value, createRevision, commitRevision, version));
-  }
-
-  /**
-   * Puts the value of {@code row}, which this draft has returned and not changed since. Its version
-   * stays: a lower one would match an earlier write, and a higher one a lost commit.
-   */
-  public void renumberRow(StoredRow row, boolean replacesCreateRevision) {
-    chargeChange(RowChange.getDataBytes(row));
-    long createRevision = replacesCreateRevision ? commitRevision : row.createRevision();
-    replaceRow(
-        row.key(),
-        row,
-        new StoredRow(row.key(), row.value(), createRevision, commitRevision, row.version()));
   }
 
   /** Deletes the row with {@code key}. The delete of an absent key is a write too. */

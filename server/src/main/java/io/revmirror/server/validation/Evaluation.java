@@ -53,7 +53,7 @@ public final class Evaluation {
       result = evaluator.apply(snapshot);
       if (result instanceof ValidationResult.Valid valid) {
         applyNanos = CostMeter.computeApplyNanos(valid.changes());
-        result = valid.withChanges(addLayer(valid.changes()));
+        result = new ValidationResult.Valid(addLayer(valid.changes()));
       }
     } catch (RuntimeException e) {
       result = new ValidationResult.Invalid(e);
@@ -96,7 +96,7 @@ public final class Evaluation {
   /** Returns the result, with its changes at the next revision. */
   public ValidationResult getResult() {
     return result instanceof ValidationResult.Valid valid
-        ? valid.withChanges(valid.changes().withRevision(pending.getRevision() + 1))
+        ? new ValidationResult.Valid(valid.changes().withRevision(pending.getRevision() + 1))
         : requireNonNull(result);
   }
 

@@ -4,20 +4,8 @@ package io.revmirror.server.validation;
 public sealed interface ValidationResult {
   ValidationResult ANSWERED = new Answered();
 
-  /**
-   * The operation is valid, and {@code changes} are its effect at the next revision.
-   *
-   * @param isRenumbering whether they instead renumber rows, which must precede its evaluation
-   */
-  record Valid(ChangeSet changes, boolean isRenumbering) implements ValidationResult {
-    public Valid(ChangeSet changes) {
-      this(changes, false);
-    }
-
-    Valid withChanges(ChangeSet newChanges) {
-      return new Valid(newChanges, isRenumbering);
-    }
-  }
+  /** The operation is valid, and {@code changes} are its effect at the next revision. */
+  record Valid(ChangeSet changes) implements ValidationResult {}
 
   /** A guard, a limit or an index forbids the operation, or its procedure has thrown. */
   record Invalid(RuntimeException cause) implements ValidationResult {}

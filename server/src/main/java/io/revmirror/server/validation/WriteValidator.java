@@ -8,8 +8,6 @@ import io.revmirror.engine.model.StoredRow;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.commit.Guard;
 import io.revmirror.protocol.commit.Write;
-import io.revmirror.protocol.read.SkippedRange;
-import io.revmirror.server.validation.AmbiguousRevisionException.AmbiguousRow;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +33,6 @@ public final class WriteValidator {
    *
    * @param prepared the effect of {@code writes}, if it is known and still current
    * @throws CommitException if it is rejected
-   * @throws AmbiguousRevisionException if guarded rows must be renumbered first
    */
   public ChangeSet validateWrites(
       List<Guard> guards, List<Write> writes, @Nullable PreparedWrites prepared) {
@@ -49,9 +46,6 @@ public final class WriteValidator {
 
   private ChangeSet evaluateRequest(
       List<Guard> guards, List<Write> writes, @Nullable PreparedWrites prepared) {
-    if (!guards.isEmpty() && !pending.getSkippedRanges().isEmpty()) {
-      requireUnambiguousRows(guards, pending.createDraft(maxCommitBytes));
-    }
     List<Guard> countGuards =
         guards.isEmpty() ? guards : checkRowGuards(guards, pending.createDraft(maxCommitBytes));
     ChangeSet changes =
@@ -79,23 +73,6 @@ public final class WriteValidator {
 
   private ChangeSet toChangeSet(CatalogChange change) {
     return new ChangeSet(pending.getRevision() + 1, List.of(), List.of(), change);
-  }
-
-  /** Reports the rows of all guards, whichever fails first, so that a single retry succeeds. */
-  private void requireUnambiguousRows(List<Guard> guards, RowReader rows) {
-    List<AmbiguousRow> ambiguousRows = new ArrayList<>();
-    for (Guard guard : guards) {
-      if (guard instanceof Guard.ModRevisionEquals(byte[] key, long modRevision)
-          && SkippedRange.isAmbiguous(modRevision, pending.getSkippedRanges())) {
-        StoredRow row = rows.getRow(key);
-        if (row != null && row.modRevision() == modRevision) {
-          ambiguousRows.add(new AmbiguousRow(row, /* isCreateRevision= */ false));
-        }
-      }
-    }
-    if (!ambiguousRows.isEmpty()) {
-      throw new AmbiguousRevisionException(ambiguousRows);
-    }
   }
 
   /** Checks the guards on rows and returns the others. */

@@ -10,6 +10,7 @@ import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.Row;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.admin.NodeReport;
+import io.revmirror.client.admin.RecoveryOptions;
 import io.revmirror.client.internal.admin.DefaultNodeReport;
 import io.revmirror.engine.disk.LocalDisk;
 import io.revmirror.engine.model.IndexState;
@@ -182,7 +183,7 @@ class ClusterOperationsTest {
                                 .nodes()
                                 .get(id - 1)
                                 .detail()
-                                .contains("revmirror vouch --absent 3")));
+                                .contains("revmirror recover --absent 3")));
     assertThat(getReport(1).role()).isEqualTo(NodeRole.RECOVERING);
     assertThat(
             List.of(
@@ -199,9 +200,10 @@ class ClusterOperationsTest {
                   .map(client::getErrorCode))
           .containsOnly(ErrorCode.NOT_READY);
     }
-    assertFails(admin.vouch(List.of(2, 3)), ErrorCode.PRECONDITION_FAILED);
+    assertFails(
+        admin.recover(RecoveryOptions.ofAbsentIds(List.of(2, 3))), ErrorCode.PRECONDITION_FAILED);
 
-    assertThat(admin.vouch(List.of(3)).join()).containsExactly(1, 2);
+    admin.recover(RecoveryOptions.ofAbsentIds(List.of(3))).join();
     admin.waitForLeader(TIMEOUT).join();
     admin.removeMember(3, TIMEOUT).join();
   }

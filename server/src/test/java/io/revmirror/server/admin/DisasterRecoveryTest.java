@@ -10,16 +10,13 @@ import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.Table;
 import io.revmirror.client.UnavailableException;
 import io.revmirror.client.admin.AdminClient;
+import io.revmirror.client.admin.RecoveryOptions;
 import io.revmirror.engine.disk.LocalDisk;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
-import io.revmirror.protocol.Success;
-import io.revmirror.protocol.admin.StatusRequest;
-import io.revmirror.protocol.admin.VouchRequest;
 import io.revmirror.protocol.cluster.Hello;
-import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.stream.BatchFrame;
 import io.revmirror.protocol.stream.Subscribe;
 import io.revmirror.server.NodeConfig;
@@ -32,14 +29,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -139,39 +134,13 @@ class DisasterRecoveryTest {
     cluster.startNode(3).getService().join();
 
     assertThatThrownBy(admin.waitForLeader(Duration.ofSeconds(2))::join)
-        .hasMessageContaining("revmirror vouch");
-    admin.vouch(List.of()).join();
+        .hasMessageContaining("revmirror recover");
+    admin.recover(RecoveryOptions.ofAbsentIds(List.of())).join();
     waitForSavedValue();
   }
 
   @Test
-  void vouchSucceedsIfALeaderIsElectedDuringItsDelay() throws Exception {
-    cluster.stopNode(1);
-    destroyDisks(2, 3);
-    for (int nodeId = 1; nodeId <= 3; nodeId++) {
-      cluster.startNode(nodeId).getService().join();
-    }
-    VouchRequest request = new VouchRequest(List.of());
-    try (RawClient client = new RawClient(cluster.getEndpoints().getFirst())) {
-      List<CompletableFuture<Message>> replies = new ArrayList<>();
-      do {
-        Thread.sleep(20);
-        replies.add(client.sendAsync(request));
-        client.sendRequest(new StatusRequest());
-      } while (!replies.getFirst().isDone());
-
-      // Only the last request can have arrived after the first one took effect.
-      assertThat(replies.subList(0, Math.max(1, replies.size() - 1)))
-          .extracting(CompletableFuture::join)
-          .containsOnly(new Success());
-    }
-    waitForSavedValue();
-    cluster.waitUntilReady();
-    assertThatThrownBy(admin.vouch(List.of())::join).hasMessageContaining("no cold start");
-  }
-
-  @Test
-  void mirrorThatServedNoLostCommitFollowsAVouchedCluster() throws IOException {
+  void mirrorThatServedNoLostCommitFollowsARecoveredCluster() throws IOException {
     admin.compact(TIMEOUT).join();
     cluster.stopNode(1);
     IntStream.of(2, 3, 2).forEach(nodeId -> admin.transferLeadership(nodeId, TIMEOUT).join());
@@ -186,14 +155,12 @@ class DisasterRecoveryTest {
     for (int nodeId = 1; nodeId <= 3; nodeId++) {
       cluster.startNode(nodeId).getService().join();
     }
-    admin.vouch(List.of()).join();
+    admin.recover(RecoveryOptions.ofAbsentIds(List.of())).join();
     waitForSavedValue();
-    assertThat(cluster.getNode(1).getStatus().join().topology().term())
-        .isGreaterThanOrEqualTo(Topology.TERMS_PER_VOUCH);
   }
 
   @Test
-  void mirrorDiscardsCommitsThatVouchingLost() throws IOException {
+  void mirrorDiscardsCommitsThatARecoveryLost() throws IOException {
     admin.compact(TIMEOUT).join();
     cluster.stopNode(1);
     mirror.put(ROWS, "key", "lost");
@@ -201,7 +168,7 @@ class DisasterRecoveryTest {
     for (int nodeId = 1; nodeId <= 3; nodeId++) {
       cluster.startNode(nodeId).getService().join();
     }
-    admin.vouch(List.of()).join();
+    admin.recover(RecoveryOptions.ofAbsentIds(List.of())).join();
 
     await().atMost(TIMEOUT).until(() -> mirror.getStatistics().reloadCount() > 0);
     assertThatThrownBy(() -> mirror.read(view -> view.get(ROWS, "key")))
@@ -209,7 +176,7 @@ class DisasterRecoveryTest {
   }
 
   @Test
-  void onlyACurrentSubscriberOfTheKeptHistoryFollowsAVouch() throws IOException {
+  void onlyACurrentSubscriberOfTheKeptHistoryFollowsARecovery() throws IOException {
     long revision = mirror.put(ROWS, "other", "saved").revision();
     cluster.waitUntilReady();
     cluster.stopNode(1);
@@ -217,7 +184,7 @@ class DisasterRecoveryTest {
     for (int nodeId = 1; nodeId <= 3; nodeId++) {
       cluster.startNode(nodeId).getService().join();
     }
-    admin.vouch(List.of()).join();
+    admin.recover(RecoveryOptions.ofAbsentIds(List.of())).join();
     cluster.waitUntilReady();
 
     Hello hello = Hello.forClient(null, "watcher");

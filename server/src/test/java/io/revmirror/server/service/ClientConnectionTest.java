@@ -13,11 +13,13 @@ import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.admin.AddMemberRequest;
 import io.revmirror.protocol.admin.AdminRequest;
+import io.revmirror.protocol.admin.LogStatus;
 import io.revmirror.protocol.admin.NodeStatus;
+import io.revmirror.protocol.admin.RecoverRequest;
+import io.revmirror.protocol.admin.RecoveryPlan;
 import io.revmirror.protocol.admin.RemoveMemberRequest;
 import io.revmirror.protocol.admin.RevocationRequest;
 import io.revmirror.protocol.admin.StatusRequest;
-import io.revmirror.protocol.admin.VouchRequest;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.cluster.Member;
 import io.revmirror.protocol.cluster.RaftPayload;
@@ -162,7 +164,14 @@ class ClientConnectionTest {
     return List.of(
         new AddMemberRequest(new Member(1, cluster.getEndpoints().getFirst(), true)),
         new RemoveMemberRequest(2, List.of()),
-        new VouchRequest(List.of()));
+        new RecoverRequest(
+            new RecoveryPlan(
+                new UUID(0, 1), new UUID(0, 2), 1, List.of(), List.of(), 9, 1, 1, true),
+            List.of(),
+            1,
+            0,
+            1,
+            new LogStatus(1, 1, 1)));
   }
 
   private static void setRevoked(AdminClient admin, boolean isRevoked) {

@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** A read at a skipped revision saw commits that a vouch has lost, and must fail validation. */
+/** A read at a skipped revision saw commits that a recovery has lost, and must fail validation. */
 class RevisionSkipTest {
   private static final long WINDOW_BYTES = 1 << 20;
   private static final long NEW_REVISION = 1000;

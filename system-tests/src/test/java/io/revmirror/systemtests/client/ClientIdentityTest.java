@@ -12,6 +12,7 @@ import io.revmirror.client.Mirror;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.admin.NodeReport;
+import io.revmirror.client.admin.RecoveryOptions;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Message;
@@ -86,15 +87,16 @@ class ClientIdentityTest {
       production.cluster.stopNode(1);
       List.of(1, 2, 3).forEach(staging.cluster::stopNode);
       staging.cluster.startNode(1).getService().join();
+      RecoveryOptions options = RecoveryOptions.ofAbsentIds(List.of(2, 3));
       UUID stagingId = staging.cluster.getNode(1).getStatus().join().clusterId();
 
       try (AdminClient admin = AdminClient.create(endpoints, null)) {
         assertThat(admin.getStatus().join().getReachableNodes()).hasSize(1);
-        assertThatThrownBy(admin.vouch(List.of(3))::join)
+        assertThatThrownBy(admin.recover(options.withTimeout(Duration.ZERO))::join)
             .hasMessageContaining("no cluster has a majority");
       }
       try (AdminClient admin = AdminClient.create(endpoints, null, stagingId)) {
-        assertThat(admin.vouch(List.of(3)).join()).containsExactly(1);
+        assertThat(admin.recover(options).join().plan().previousClusterId()).isEqualTo(stagingId);
       }
     }
   }

@@ -63,29 +63,6 @@ class AdminOperationsTest {
     waitForResult(verification);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {6, 8, 500})
-  void vouchOutlastsLostConnections(int delayMillis) throws IOException {
-    rebootOnly(1, 2, 3);
-    CompletableFuture<List<Integer>> vouch = admin.vouch(List.of(4, 5));
-    resetAdminConnectionsAfter(delayMillis);
-
-    assertThat(waitForResult(vouch)).containsExactly(1, 2, 3);
-    waitForResult(admin.waitForLeader(TIMEOUT));
-  }
-
-  @Test
-  void vouchEndsWithItsTimeout() throws IOException {
-    rebootOnly(1, 2, 3);
-    waitForResult(admin.vouch(List.of(5), TIMEOUT));
-    assertFails(admin.waitForLeader(TIMEOUT), ErrorCode.NO_QUORUM);
-
-    fleet.startNode(4);
-    assertFails(admin.waitForLeader(TIMEOUT), ErrorCode.NO_QUORUM);
-    waitForResult(admin.vouch(List.of(5), TIMEOUT));
-    waitForResult(admin.waitForLeader(TIMEOUT));
-  }
-
   @Test
   void identityChangesSucceedWhileANodeIsSilent() {
     fleet.getNodeMachine(fleet.getFollowerIds().getFirst()).getProcess().pauseFor(FAULT_NANOS);
@@ -575,18 +552,6 @@ class AdminOperationsTest {
             },
             task -> ApplicationThread.start(adminProcess, task));
     waitForResult(writes);
-  }
-
-  private void rebootOnly(int... nodeIds) throws IOException {
-    for (int nodeId = 1; nodeId <= 5; nodeId++) {
-      fleet.getNodeMachine(nodeId).losePower();
-      fleet.getNodeMachine(nodeId).startProcess();
-      fleet.getNodeMachine(nodeId).killProcess();
-    }
-    for (int nodeId : nodeIds) {
-      fleet.startNode(nodeId);
-    }
-    fleet.runInterval(2);
   }
 
   /** Each call of {@code resetConnections} resets a random half. */

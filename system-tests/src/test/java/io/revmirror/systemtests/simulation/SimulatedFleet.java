@@ -138,7 +138,11 @@ final class SimulatedFleet implements AutoCloseable {
   }
 
   void startNode(int nodeId, QuotaSource quotaSource) throws IOException {
-    NodeConfig config = createConfig(nodeId).withQuotaSource(quotaSource);
+    startNode(createConfig(nodeId).withQuotaSource(quotaSource));
+  }
+
+  void startNode(NodeConfig config) throws IOException {
+    int nodeId = config.nodeId();
     nodes.put(nodeId, StoreNode.start(config, getNodeMachine(nodeId).startProcess()));
   }
 

@@ -5,7 +5,6 @@ import io.revmirror.engine.snapshot.SnapshotManifest;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.Success;
 import io.revmirror.protocol.admin.VerifyReply;
-import io.revmirror.protocol.admin.VouchRequest;
 import io.revmirror.protocol.cluster.Member;
 import io.revmirror.protocol.security.TlsConfig;
 import java.nio.file.Path;
@@ -101,17 +100,15 @@ public abstract class AdminClient implements AutoCloseable {
   public abstract CompletableFuture<Success> waitUntilSafeToStop(int nodeId, Duration timeout);
 
   /**
-   * Lets the reachable nodes elect a leader without {@code absentIds}, and yields the ids of those
-   * nodes. The caller asserts that the absent nodes are stopped and that the remaining disks hold
-   * every commit; if they do not, commits are lost. If no leader has been elected within {@code
-   * timeout}, the nodes withdraw the vouch.
+   * Founds a new cluster from the most current log of the running nodes, which cannot elect a
+   * leader, and completes once it has one. Commits that only absent or damaged disks held are lost.
+   * It fails with {@code PRECONDITION_FAILED} while a leader works or an absent node answers. After
+   * any other failure, call it again.
    */
-  public abstract CompletableFuture<List<Integer>> vouch(List<Integer> absentIds, Duration timeout);
+  public abstract CompletableFuture<RecoveryReport> recover(RecoveryOptions options);
 
-  /** Like {@link #vouch(List, Duration)}, with a timeout of 30 s. */
-  public final CompletableFuture<List<Integer>> vouch(List<Integer> absentIds) {
-    return vouch(absentIds, Duration.ofMillis(VouchRequest.DEFAULT_TIMEOUT_MILLIS));
-  }
+  /** Returns what {@link #recover} would do, and changes nothing. */
+  public abstract CompletableFuture<RecoveryReport> previewRecovery(RecoveryOptions options);
 
   /** Makes every member recompute its digest and indexes. It fails unless all members do. */
   public abstract CompletableFuture<List<VerifyReply>> verify(Duration timeout);

@@ -1,12 +1,13 @@
 package io.revmirror.client.internal.admin;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.admin.ClusterStatus;
 import io.revmirror.client.admin.NodeReport;
+import io.revmirror.client.admin.RecoveryOptions;
+import io.revmirror.client.admin.RecoveryReport;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.Futures;
 import io.revmirror.engine.snapshot.SnapshotManifest;
@@ -25,7 +26,6 @@ import io.revmirror.protocol.admin.SafeToStopRequest;
 import io.revmirror.protocol.admin.TransferLeadershipRequest;
 import io.revmirror.protocol.admin.VerifyReply;
 import io.revmirror.protocol.admin.VerifyRequest;
-import io.revmirror.protocol.admin.VouchRequest;
 import io.revmirror.protocol.cluster.ClusterSelector;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.cluster.Member;
@@ -209,12 +209,13 @@ public final class DefaultAdminClient extends AdminClient {
   }
 
   @Override
-  public CompletableFuture<List<Integer>> vouch(List<Integer> absentIds, Duration timeout) {
-    long deadlineNanos = caller.getDeadlineNanos(timeout);
-    return calls.trackCall(
-        statusQuery
-            .querySelectedCluster()
-            .thenCompose(status -> vouchForNodes(status, absentIds, deadlineNanos)));
+  public CompletableFuture<RecoveryReport> recover(RecoveryOptions options) {
+    return startRecovery(options, /* isPreview= */ false);
+  }
+
+  @Override
+  public CompletableFuture<RecoveryReport> previewRecovery(RecoveryOptions options) {
+    return startRecovery(options, /* isPreview= */ true);
   }
 
   @Override
@@ -260,6 +261,21 @@ public final class DefaultAdminClient extends AdminClient {
     if (ownsEnvironment) {
       environment.close();
     }
+  }
+
+  private CompletableFuture<RecoveryReport> startRecovery(
+      RecoveryOptions options, boolean isPreview) {
+    ClusterSelector selector = statusQuery.getSelector();
+    RecoveryRun run =
+        new RecoveryRun(
+            environment,
+            loop,
+            selector.endpoints(),
+            selector.expectedClusterId(),
+            options,
+            isPreview);
+    return calls.trackCall(
+        CompletableFuture.completedFuture(run).thenComposeAsync(RecoveryRun::start, loop));
   }
 
   private CompletableFuture<NodeReport> findLeader() {
@@ -348,40 +364,6 @@ public final class DefaultAdminClient extends AdminClient {
 
   private static Duration limitToFailover(Duration timeout) {
     return Collections.min(List.of(timeout, FAILOVER_TIMEOUT));
-  }
-
-  private CompletableFuture<List<Integer>> vouchForNodes(
-      ClusterStatus status, List<Integer> absentIds, long deadlineNanos) {
-    List<Integer> reachableIds = status.getReachableNodes().stream().map(NodeReport::id).toList();
-    if (reachableIds.isEmpty()) {
-      throw Failures.fromCode(ErrorCode.UNAVAILABLE, status.describeUnreadyNodes());
-    }
-    if (!Collections.disjoint(reachableIds, absentIds)) {
-      throw Failures.fromCode(
-          ErrorCode.PRECONDITION_FAILED,
-          "absent nodes " + absentIds + " include one of the reachable nodes " + reachableIds);
-    }
-    return callNodes(
-            status.getReachableNodes(),
-            () ->
-                new VouchRequest(
-                    absentIds,
-                    Math.max(0, NANOSECONDS.toMillis(deadlineNanos - environment.nanoTime()))),
-            Success.class,
-            CALL_TIMEOUT_NANOS,
-            deadlineNanos)
-        .thenApply(_ -> reachableIds)
-        .exceptionallyCompose(
-            // A node refuses a delayed or repeated request once the vouch has elected a leader.
-            exception ->
-                statusQuery
-                    .querySelectedCluster()
-                    .thenCompose(
-                        laterStatus ->
-                            StatusChecks.knowsLeader(laterStatus)
-                                    && !StatusChecks.knowsLeader(status)
-                                ? CompletableFuture.completedFuture(reachableIds)
-                                : CompletableFuture.failedFuture(exception)));
   }
 
   /** Sends a request to each node, and repeats it after a temporary failure. */

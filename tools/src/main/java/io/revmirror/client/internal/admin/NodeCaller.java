@@ -11,6 +11,8 @@ import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.WireVersion;
+import io.revmirror.protocol.admin.RecoveryStatusRequest;
 import io.revmirror.protocol.admin.StatusRequest;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.rpc.RpcConnectionCache;
@@ -96,7 +98,16 @@ final class NodeCaller {
     }
     RpcConnectionCache connection = createConnections(clusterId);
     return connection
-        .call(endpoint, request, timeoutNanos)
+        .getOrOpenConnection(endpoint)
+        .thenCompose(
+            opened ->
+                request instanceof RecoveryStatusRequest
+                        && !opened.getWireVersion().isAtLeast(WireVersion.V0_6_0)
+                    ? CompletableFuture.completedFuture(
+                        new Failure(
+                            ErrorCode.UNSUPPORTED_VERSION,
+                            "recover needs 0.6.0 on every running node; upgrade " + endpoint))
+                    : connection.call(endpoint, request, timeoutNanos))
         .whenComplete((_, _) -> connection.close());
   }
 
@@ -107,6 +118,10 @@ final class NodeCaller {
   private RpcConnectionCache createConnections(@Nullable UUID expectedClusterId) {
     return new RpcConnectionCache(
         environment.getNetwork(), loop, createHello(expectedClusterId), CONNECT_TIMEOUT_NANOS);
+  }
+
+  EventLoop getLoop() {
+    return loop;
   }
 
   long getDeadlineNanos(Duration timeout) {

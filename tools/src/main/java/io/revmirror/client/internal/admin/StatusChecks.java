@@ -93,13 +93,6 @@ final class StatusChecks {
     return member != null && member.voter();
   }
 
-  /** Returns whether any node reports a leader, which may not accept commits yet. */
-  static boolean knowsLeader(ClusterStatus status) {
-    return status.nodes().stream()
-        .map(DefaultNodeReport::getStatus)
-        .anyMatch(node -> node != null && node.topology().leaderId() != 0);
-  }
-
   static List<Integer> getVoterIds(ClusterStatus status) {
     return getLeaderStatus(status).topology().members().stream()
         .filter(Member::voter)

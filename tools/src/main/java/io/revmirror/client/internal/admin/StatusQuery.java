@@ -52,6 +52,10 @@ final class StatusQuery {
     selector = new ClusterSelector(endpoints, selector.expectedClusterId());
   }
 
+  ClusterSelector getSelector() {
+    return selector;
+  }
+
   /**
    * For display only: if no cluster is selected, it reports the remainder of one without a quorum,
    * which an operator must inspect but which may be foreign.

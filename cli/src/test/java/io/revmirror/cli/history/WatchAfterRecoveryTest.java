@@ -9,8 +9,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** The last revision of a watch is in the tail of a vouched log. */
-class WatchAfterVouchTest extends BackupFixture {
+/** The last revision of a watch is in the tail of a recovered log. */
+class WatchAfterRecoveryTest extends BackupFixture {
   @Test
   void runningWatchesFailIfTheirCommitWasReplaced() throws IOException {
     backup.close();
@@ -29,7 +29,7 @@ class WatchAfterVouchTest extends BackupFixture {
     reconnectClient();
     List<CommandRun> watches = startWatchesAroundCommit();
 
-    vouchAndCommit(abandonedCopy);
+    recoverAndCommit(abandonedCopy);
 
     for (CommandRun watch : watches) {
       assertThat(watch.waitForError()).contains("HISTORY_MISMATCH");
@@ -41,7 +41,7 @@ class WatchAfterVouchTest extends BackupFixture {
     List<CommandRun> watches = startWatchesAroundCommit();
     waitUntilSaved();
 
-    long revision = vouchAndCommit(copyDisk(cluster.getDataDirectory(1)));
+    long revision = recoverAndCommit(copyDisk(cluster.getDataDirectory(1)));
 
     String newLine = revision + "\tput\tkey\tnew\n";
     assertThat(watches)
@@ -54,7 +54,7 @@ class WatchAfterVouchTest extends BackupFixture {
   void newWatchStartsOnlyAfterAnUnambiguousRevision() throws IOException {
     long revision = commitWrites("", "key=tail");
 
-    vouchAndCommit(copyDisk(cluster.getDataDirectory(1)));
+    recoverAndCommit(copyDisk(cluster.getDataDirectory(1)));
 
     assertThat(getErrorCode(runCommand("watch --limit=1 --after=" + revision)))
         .isEqualTo("HISTORY_MISMATCH");

@@ -10,11 +10,9 @@ import io.revmirror.client.Mirror;
 import io.revmirror.client.RevisionFloor;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.StoreClient;
-import io.revmirror.client.Table;
 import io.revmirror.client.TransactionOptions;
 import io.revmirror.client.View;
-import io.revmirror.client.admin.AdminClient;
-import io.revmirror.client.internal.admin.DefaultAdminClient;
+import io.revmirror.client.admin.RecoveryOptions;
 import io.revmirror.engine.disk.SimulatedDisk;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.commit.CommitRequest;
@@ -25,7 +23,6 @@ import io.revmirror.testkit.Machine;
 import io.revmirror.testkit.SimulatedProcess;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -33,46 +30,31 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The revisions of a cluster that an operator has vouched for, in simulated time. */
-class VouchRevisionTest {
-  private static final Table<String> ROWS = Table.ofStrings("");
-  private static final Duration TIMEOUT = Duration.ofSeconds(60);
-  private static final List<Integer> NODE_IDS = List.of(1, 2, 3);
-
-  private final SimulatedFleet fleet;
-  private final SimulatedProcess process;
-  private final AdminClient admin;
+/** The revisions of a cluster that an operator has recovered, in simulated time. */
+class RecoveredRevisionTest extends RecoveryFixture {
   private final Mirror mirror;
   private final SimulatedDisk.Image oldDisk;
 
-  VouchRevisionTest() throws IOException {
-    fleet = new SimulatedFleet(1, 3, 0, MILLISECONDS.toNanos(2));
-    process = new Machine("app", fleet.scheduler, fleet.network).startProcess();
-    admin = new DefaultAdminClient(fleet.getEndpoints(), process);
+  RecoveredRevisionTest() throws IOException {
+    super(3);
     mirror = fleet.configureBuilder(Mirror.builder(), process).start();
     fleet.runInterval(1);
     putThroughNewClient("saved");
     oldDisk = fleet.getNodeMachine(1).getDisk().copyImage();
   }
 
-  @AfterEach
-  void closeFleet() {
-    fleet.close();
-  }
-
   @ParameterizedTest
   @ValueSource(ints = {0, -20_000})
-  void noRevisionIsReusedByTwoVouchesForOneDisk(int clockStepDays) throws IOException {
-    NODE_IDS.forEach(id -> fleet.getNodeMachine(id).stepWallClock(DAYS.toMillis(clockStepDays)));
+  void noRevisionIsReusedByTwoRecoveriesFromOneDisk(int clockStepDays) throws IOException {
+    nodeIds.forEach(id -> fleet.getNodeMachine(id).stepWallClock(DAYS.toMillis(clockStepDays)));
     long lostRevision = putThroughNewClient("lost");
-    vouchForOldDisk();
+    recoverFromOldDisk();
     long firstRevision = putThroughNewClient("lost later");
-    vouchForOldDisk();
+    recoverFromOldDisk();
     long secondRevision = putThroughNewClient("new");
 
     assertThat(List.of(firstRevision, secondRevision)).allMatch(next -> next > lostRevision);
@@ -84,13 +66,36 @@ class VouchRevisionTest {
   }
 
   @Test
+  void aboveRevisionReplacesAClockThatIsBehindALostRecovery() throws IOException {
+    nodeIds.forEach(id -> fleet.getNodeMachine(id).stepWallClock(DAYS.toMillis(1000)));
+    recoverFromOldDisk();
+    long lostRevision = putThroughNewClient("lost");
+    nodeIds.forEach(id -> fleet.getNodeMachine(id).stepWallClock(DAYS.toMillis(-1000)));
+    restartWithOldDisk();
+
+    waitForResult(admin.recover(new RecoveryOptions(List.of(), lostRevision, TIMEOUT, _ -> {})));
+
+    assertThat(putThroughNewClient("new")).isGreaterThan(lostRevision);
+  }
+
+  @Test
+  void oneCorrectClockSuffices() throws IOException {
+    recoverFromOldDisk();
+    long lostRevision = putThroughNewClient("lost");
+    List.of(1, 2).forEach(id -> fleet.getNodeMachine(id).stepWallClock(DAYS.toMillis(-1)));
+    recoverFromOldDisk();
+
+    assertThat(putThroughNewClient("new")).isGreaterThan(lostRevision);
+  }
+
+  @Test
   void mirrorWithoutLostCommitsContinuesAndRestartsSkipNothing() throws IOException {
-    vouchForOldDisk();
+    recoverFromOldDisk();
     long revision = putThroughNewClient("new");
     assertThat(readFreshValue()).contains("new");
     assertThat(mirror.getStatistics().reloadCount()).isZero();
 
-    for (int nodeId : NODE_IDS) {
+    for (int nodeId : nodeIds) {
       fleet.getNodeMachine(nodeId).losePower();
       fleet.startNode(nodeId);
     }
@@ -103,7 +108,7 @@ class VouchRevisionTest {
     StoreClient client = connectClient();
     long lostRevision = runTask(() -> client.put(ROWS, "key", "lost").revision());
     assertThat(readFreshValue()).contains("lost");
-    vouchForOldDisk();
+    recoverFromOldDisk();
     putThroughNewClient("new");
     fleet.runInterval(3);
 
@@ -117,7 +122,7 @@ class VouchRevisionTest {
   @Test
   void mirrorThatAppliedALostCommitWithoutReadingItReloadsAndCommits() throws IOException {
     putThroughNewClient("lost");
-    vouchForOldDisk();
+    recoverFromOldDisk();
     fleet.runInterval(3);
 
     assertThat(readFreshValue()).contains("saved");
@@ -128,7 +133,7 @@ class VouchRevisionTest {
   @Test
   void lostRevisionIsRefusedAsAMinimumAndAsABarrier() throws IOException {
     long lostRevision = putThroughNewClient("lost");
-    vouchForOldDisk();
+    recoverFromOldDisk();
     fleet.runInterval(3);
     TransactionOptions options = TransactionOptions.DEFAULT.withMinRevision(lostRevision);
 
@@ -158,7 +163,7 @@ class VouchRevisionTest {
     long lostRevision = putThroughNewClient("lost");
     fleet.runInterval(2);
     machine.killProcess();
-    vouchForOldDisk();
+    recoverFromOldDisk();
 
     Mirror restarted = starter.get();
     List<Message> sentMessages = new ArrayList<>();
@@ -193,7 +198,7 @@ class VouchRevisionTest {
         message -> {
           if (message instanceof CommitRequest) {
             fleet.network.blockLinks(
-                NODE_IDS.stream().map(fleet::getNodeMachine).toList(),
+                nodeIds.stream().map(fleet::getNodeMachine).toList(),
                 List.of(writerMachine),
                 MILLISECONDS.toNanos(3500));
           }
@@ -201,7 +206,7 @@ class VouchRevisionTest {
         });
     CompletableFuture<Long> write = startTask(() -> writer.put(ROWS, "key", "lost").revision());
     fleet.scheduler.runForMillis(300);
-    vouchForOldDisk();
+    recoverFromOldDisk();
     assertThat(runTask(() -> reader.readFresh(view -> view.get(ROWS, "key")).value()))
         .contains("saved");
     assertThat(write).isNotDone();
@@ -220,7 +225,7 @@ class VouchRevisionTest {
   @Test
   void skippedMinimumRevisionRefusesOnlyItsOwnRead() throws IOException {
     long revision = runTask(() -> mirror.read(View::getRevision).revision());
-    vouchForOldDisk();
+    recoverFromOldDisk();
     assertThat(readFreshValue()).contains("saved");
 
     assertLost(revision + 1, () -> mirror.readAtLeast(revision + 1, View::getRevision));
@@ -235,9 +240,9 @@ class VouchRevisionTest {
     restartWithOldDisk();
     List<Long> revisions = new ArrayList<>();
     CompletableFuture<?> readiness =
-        admin.vouch(List.of()).thenCompose(_ -> admin.waitUntilReady(TIMEOUT));
+        startRecovery(admin, List.of()).thenCompose(_ -> admin.waitUntilReady(TIMEOUT));
     while (!readiness.isDone()) {
-      for (int nodeId : NODE_IDS) {
+      for (int nodeId : nodeIds) {
         var _ =
             fleet
                 .getNode(nodeId)
@@ -256,19 +261,18 @@ class VouchRevisionTest {
     assertThat(Collections.min(revisions)).isGreaterThan(lostRevision);
   }
 
-  private void vouchForOldDisk() throws IOException {
+  private void recoverFromOldDisk() throws IOException {
     restartWithOldDisk();
-    fleet.scheduler.runUntilDone(admin.vouch(List.of()));
-    fleet.scheduler.runUntilDone(admin.waitUntilReady(TIMEOUT));
+    recoverWithout(List.of());
   }
 
   private void restartWithOldDisk() throws IOException {
-    for (int nodeId : NODE_IDS) {
+    for (int nodeId : nodeIds) {
       fleet.getNodeMachine(nodeId).losePower();
       fleet.getNodeMachine(nodeId).getDisk().wipeFiles();
     }
     fleet.getNodeMachine(1).getDisk().restoreImage(oldDisk);
-    for (int nodeId : NODE_IDS) {
+    for (int nodeId : nodeIds) {
       fleet.startNode(nodeId);
     }
     fleet.runInterval(2);
@@ -277,11 +281,7 @@ class VouchRevisionTest {
   private void assertLost(long revision, ThrowingCallable operation) {
     assertThat(runTask(() -> catchThrowable(operation)))
         .isInstanceOf(RevmirrorException.class)
-        .hasMessageContaining("a vouch has lost the commit of revision " + revision);
-  }
-
-  private StoreClient connectClient() {
-    return runTask(() -> fleet.configureBuilder(StoreClient.builder(), process).connect());
+        .hasMessageContaining("revision " + revision);
   }
 
   private long putThroughNewClient(String value) {
@@ -299,10 +299,6 @@ class VouchRevisionTest {
 
   private Optional<String> readFreshValue() {
     return runTask(() -> mirror.readFresh(view -> view.get(ROWS, "key")).value());
-  }
-
-  private <T> T runTask(Supplier<T> task) {
-    return fleet.scheduler.runUntilDone(startTask(task));
   }
 
   private <T> CompletableFuture<T> startTask(Supplier<T> task) {

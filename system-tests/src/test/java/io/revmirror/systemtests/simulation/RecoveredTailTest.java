@@ -1,6 +1,5 @@
 package io.revmirror.systemtests.simulation;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -10,63 +9,51 @@ import io.revmirror.client.Client;
 import io.revmirror.client.CommitResult;
 import io.revmirror.client.Mirror;
 import io.revmirror.client.OutcomeUnknownException;
-import io.revmirror.client.RevmirrorException;
+import io.revmirror.client.Row;
 import io.revmirror.client.StoreClient;
-import io.revmirror.client.Table;
 import io.revmirror.client.TransactionOptions;
 import io.revmirror.client.View;
-import io.revmirror.client.admin.AdminClient;
+import io.revmirror.client.admin.RecoveryReport;
 import io.revmirror.client.internal.admin.DefaultAdminClient;
 import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.engine.disk.SimulatedDisk;
+import io.revmirror.engine.model.IndexField;
+import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.TransactionId;
-import io.revmirror.testkit.ApplicationThread;
+import io.revmirror.server.quota.Quotas;
+import io.revmirror.server.service.StoreService;
 import io.revmirror.testkit.Machine;
-import io.revmirror.testkit.SimulatedProcess;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
-import org.junit.jupiter.api.AfterEach;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A vouch commits the tail of a former leader's log, which a later leader may have replaced. */
-class VouchedTailTest {
-  private static final Table<String> ROWS = Table.ofStrings("");
-  private static final List<Integer> NODE_IDS = List.of(1, 2, 3);
-
-  private final SimulatedFleet fleet;
-  private final SimulatedProcess process;
-  private final AdminClient admin;
+/** A recovery commits the tail of a former leader's log, which a later leader may have replaced. */
+class RecoveredTailTest extends RecoveryFixture {
   private final StoreClient writer;
   private final CommitResult<?> saved;
   private final List<Integer> followerIds;
   private final int leaderId;
 
-  VouchedTailTest() throws IOException {
-    fleet = new SimulatedFleet(1, 3, 0, MILLISECONDS.toNanos(2));
-    process = new Machine("app", fleet.scheduler, fleet.network).startProcess();
-    admin = new DefaultAdminClient(fleet.getEndpoints(), process);
+  RecoveredTailTest() throws IOException {
+    super(3);
     writer = connectClient();
     putValue(writer, "first");
     // Within the interval of the commit hint, so this commit is in the tail at first.
     saved = runTask(() -> writer.put(ROWS, "key", "saved"));
     followerIds = fleet.getFollowerIds();
-    leaderId = NODE_IDS.stream().filter(id -> !followerIds.contains(id)).findAny().orElseThrow();
-  }
-
-  @AfterEach
-  void closeFleet() {
-    fleet.close();
+    leaderId = nodeIds.stream().filter(id -> !followerIds.contains(id)).findAny().orElseThrow();
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void onlyProcessesThatSawTheReplacedCommitAreRefused(boolean interruptsFirstVouch)
+  void onlyProcessesThatSawTheReplacedCommitAreRefused(boolean interruptsFirstRecovery)
       throws IOException {
     abandonPut();
     StoreClient revoker = connectClient();
@@ -74,17 +61,21 @@ class VouchedTailTest {
     Mirror mirror = fleet.configureBuilder(Mirror.builder(), process).start();
     assertThat(readValue(mirror)).contains("lost");
     restartWithEmptyDisks(followerIds);
-    if (interruptsFirstVouch) {
-      var _ = admin.vouch(List.of());
+    if (interruptsFirstRecovery) {
+      Machine adminMachine = new Machine("admin", fleet.scheduler, fleet.network);
+      var _ =
+          startRecovery(
+              new DefaultAdminClient(fleet.getEndpoints(), adminMachine.startProcess()), List.of());
       fleet.scheduler.runUntil(() -> fleet.getNode(leaderId).isLeader(), SECONDS.toNanos(30));
+      adminMachine.killProcess();
       followerIds.forEach(id -> fleet.getNodeMachine(id).losePower());
       fleet.runInterval(3);
       restartWithEmptyDisks(followerIds);
     }
-    vouchWithout(List.of());
+    recoverWithout(List.of());
 
     for (Client refused : List.of(revoker, mirror)) {
-      String message = "a vouch may have lost the commit of revision " + lostRevision;
+      String message = "revision " + lostRevision;
       assertRefused(message, () -> refused.read(view -> view.get(ROWS, "key")));
       assertRefused(message, () -> refused.put(ROWS, "key", "refused"));
     }
@@ -96,13 +87,13 @@ class VouchedTailTest {
     abandonPut();
     long lostRevision = putValue(connectClient(), "lost");
     restartWithEmptyDisks(followerIds);
-    vouchWithout(List.of());
+    recoverWithout(List.of());
     Mirror mirror = fleet.configureBuilder(Mirror.builder(), process).start();
     fleet.runInterval(2);
     TransactionOptions options = TransactionOptions.DEFAULT.withMinRevision(lostRevision);
 
     for (Client client : List.of(connectClient(), mirror, writer)) {
-      String message = "a vouch may have lost another commit of revision " + lostRevision;
+      String message = "a recovery may have lost another commit of revision " + lostRevision;
       assertRefused(message, () -> client.transact(options, body -> body.get(ROWS, "key")));
       assertRefused(message, () -> client.readAtLeast(lostRevision, View::getRevision));
       assertRefused(message, () -> client.waitForPropagation(lostRevision));
@@ -115,19 +106,19 @@ class VouchedTailTest {
     TransactionId id = abandonPut();
     assertThat(runTask(() -> writer.resolveCommit(id)).committed()).isFalse();
     restartWithEmptyDisks(followerIds);
-    vouchWithout(List.of());
+    recoverWithout(List.of());
 
     assertRefused("may have been reported as not committed", () -> writer.resolveCommit(id));
     Optional<String> value = readValue(writer);
-    // A known issue: journal/bug-vouch-applies-abandoned-write.md.
+    // A known issue: journal/recover.md.
     ExpectedFailure.assertFails("abandoned", () -> assertThat(value).contains("saved"));
   }
 
   @Test
-  void vouchWithAnIntactMajorityConfirmsTheTail() throws IOException {
-    NODE_IDS.forEach(id -> fleet.getNodeMachine(id).losePower());
+  void recoveryWithAnIntactMajorityConfirmsTheTail() throws IOException {
+    nodeIds.forEach(id -> fleet.getNodeMachine(id).losePower());
     startNodes(followerIds);
-    vouchWithout(List.of(leaderId));
+    recoverWithout(List.of(leaderId));
 
     assertConfirmsSavedCommit(connectClient());
     assertContinues(writer);
@@ -139,7 +130,7 @@ class VouchedTailTest {
     fleet.runInterval(3);
     assertThat(readValue(writer)).contains("saved");
     restartWithEmptyDisks(followerIds);
-    vouchWithout(List.of());
+    recoverWithout(List.of());
 
     assertThat(readValue(connectClient())).contains("saved");
     assertContinues(writer);
@@ -155,30 +146,14 @@ class VouchedTailTest {
     followerIds.forEach(id -> fleet.getNodeMachine(id).losePower());
     rolledBack.getDisk().restoreImage(image);
     startNodes(List.of(leaderId, followerIds.getFirst()));
-    vouchWithout(List.of(followerIds.getLast()));
+    recoverWithout(List.of(followerIds.getLast()));
 
-    assertRefused("a vouch may have lost the commit", () -> revoker.read(View::getRevision));
+    assertRefused("revision " + lostRevision, () -> revoker.read(View::getRevision));
     Throwable refusal =
         runTask(() -> catchThrowable(() -> writer.waitForPropagation(lostRevision)));
-    // A known issue: journal/bug-vouch-applies-abandoned-write.md.
+    // A known issue: journal/recover.md.
     ExpectedFailure.assertFails("not to be null", () -> assertThat(refusal).isNotNull());
-    Throwable guardFailure = runTask(() -> catchThrowable(() -> putWithGuard(lostRevision)));
-    ExpectedFailure.assertFails("not to be null", () -> assertThat(guardFailure).isNotNull());
-  }
-
-  @Test
-  void refusalDoesNotClaimThatAKeptCommitIsLost() throws IOException {
-    fleet.getNodeMachine(leaderId).losePower();
-    fleet.runInterval(3);
-    StoreClient reader = connectClient();
-    assertThat(readValue(reader)).contains("saved");
-    restartWithEmptyDisks(followerIds);
-    vouchWithout(List.of());
-
-    assertThat(readValue(connectClient())).contains("saved");
-    assertRefused(
-        "a vouch may have lost the commit of revision " + saved.revision(),
-        () -> reader.read(View::getRevision));
+    assertRefused("expected at modRevision", () -> putWithGuard(lostRevision));
   }
 
   @Test
@@ -186,7 +161,7 @@ class VouchedTailTest {
     abandonPut();
     long lostRevision = putValue(connectClient(), "lost");
     restartWithEmptyDisks(followerIds);
-    vouchWithout(List.of());
+    recoverWithout(List.of());
     assertThat(readValue(writer)).contains("abandoned");
 
     Throwable refusal = runTask(() -> catchThrowable(() -> putWithGuard(lostRevision)));
@@ -196,26 +171,88 @@ class VouchedTailTest {
   }
 
   @Test
-  void guardOnAFreshlyReadRowOfTheTailSucceedsAfterOneRetry() throws IOException {
-    abandonPut();
+  void processThatFirstSawAKeptCommitUnderALostLeaderContinues() throws IOException {
+    fleet.getNodeMachine(leaderId).losePower();
+    fleet.runInterval(3);
+    StoreClient reader = connectClient();
+    assertThat(readValue(reader)).contains("saved");
     restartWithEmptyDisks(followerIds);
-    vouchWithout(List.of());
+    recoverWithout(List.of());
 
-    long ambiguousRevision = readModRevision();
-    assertRefused("expected at modRevision", () -> putWithGuard(ambiguousRevision));
+    assertContinues(reader);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void tailIsRenumberedOnceAndThenAcceptsGuards(boolean hasIntactMajority) throws IOException {
+    RecoveryReport report;
+    if (hasIntactMajority) {
+      rebootOnly(followerIds);
+      report = recoverWithout(List.of(leaderId));
+    } else {
+      restartWithEmptyDisks(followerIds);
+      report = recoverWithout(List.of());
+    }
     long modRevision = readModRevision();
-    runTask(() -> putWithGuard(modRevision));
-    assertThat(readValue(writer)).contains("edited");
+    rebootOnly(hasIntactMajority ? followerIds : nodeIds);
+
+    assertThat(report.tailKeys()).containsExactly(Keys.fromString("key"));
+    assertThat(readModRevision()).isEqualTo(modRevision).isGreaterThan(saved.revision());
+    assertRefused("expected at modRevision", () -> putWithGuard(saved.revision()));
+    assertThat(runTask(() -> putWithGuard(modRevision))).isEqualTo(modRevision + 1);
   }
 
   @Test
-  void guardOnTheTailSucceedsAtOnceWithAnIntactMajority() throws IOException {
-    NODE_IDS.forEach(id -> fleet.getNodeMachine(id).losePower());
-    startNodes(followerIds);
-    vouchWithout(List.of(leaderId));
+  void confirmedRowsKeepTheirRevisions() throws IOException {
+    fleet.runInterval(3);
+    restartWithEmptyDisks(followerIds);
+
+    assertThat(recoverWithout(List.of()).tailKeys()).isEmpty();
 
     runTask(() -> putWithGuard(saved.revision()));
     assertThat(readValue(writer)).contains("edited");
+  }
+
+  /** The rows take several steps of the scan, and exceed the limit of a commit and the quota. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 5, 9})
+  void renumberingOutlastsItsLeaderAndKeepsValuesAndIndexes(int survivingCommitCount)
+      throws IOException {
+    runTask(() -> writer.createIndex(IndexSpec.of("by_tag", "large/", IndexField.ofJson("/tag"))));
+    String value = "{\"tag\":\"a\",\"text\":\"" + "x".repeat(1_000_000) + "\"}";
+    List<String> keys = IntStream.range(0, 10).mapToObj(index -> "large/" + index).toList();
+    keys.forEach(key -> runTask(() -> writer.put(ROWS, key, value)));
+    fleet.runInterval(1);
+    nodeIds.forEach(id -> fleet.getNodeMachine(id).losePower());
+    for (int nodeId : nodeIds) {
+      fleet.getNodeMachine(nodeId).getDisk().delete(Path.of("/data/commit-hint"));
+    }
+    followerIds.forEach(this::wipeDisk);
+    for (int nodeId : nodeIds) {
+      fleet.startNode(
+          nodeId, _ -> new Quotas(1 << 20, Quotas.UNLIMITED_BYTES, Quotas.UNLIMITED_BYTES));
+    }
+    CompletableFuture<RecoveryReport> recovery = startRecovery(admin, List.of());
+    waitForResult(fleet.getNode(leaderId).getRestart());
+    StoreService source = waitForResult(fleet.getNode(leaderId).getService());
+    fleet.scheduler.runUntil(
+        () ->
+            !source.getSkippedRanges().isEmpty()
+                && source.getFeed().getRevision()
+                    >= source.getSkippedRanges().getLast().beforeRevision() + survivingCommitCount,
+        TIMEOUT.toNanos());
+    assertThat(fleet.getNode(leaderId).isLeader()).isFalse();
+    fleet.getNodeMachine(leaderId).killProcess();
+    startNodes(List.of(leaderId));
+
+    RecoveryReport report = waitForResult(recovery);
+
+    assertThat(report.tailKeys()).hasSize(keys.size() + 1);
+    List<Row<String>> rows =
+        runTask(() -> writer.readFresh(view -> view.find(ROWS.selectAll())).value());
+    assertThat(rows).allMatch(row -> row.modRevision() > report.plan().lastRevision());
+    assertThat(rows).filteredOn(row -> row.value().equals(value)).map(Row::key).isEqualTo(keys);
+    assertThat(waitForResult(admin.verify(TIMEOUT))).allMatch(reply -> reply.problems().isEmpty());
   }
 
   private long readModRevision() {
@@ -250,27 +287,6 @@ class VouchedTailTest {
     return unknown.getTransactionId();
   }
 
-  private void restartWithEmptyDisks(List<Integer> emptyIds) throws IOException {
-    NODE_IDS.forEach(id -> fleet.getNodeMachine(id).killProcess());
-    for (int id : emptyIds) {
-      fleet.getNodeMachine(id).losePower();
-      fleet.getNodeMachine(id).getDisk().wipeFiles();
-    }
-    startNodes(NODE_IDS);
-  }
-
-  private void startNodes(List<Integer> nodeIds) throws IOException {
-    for (int nodeId : nodeIds) {
-      fleet.startNode(nodeId);
-    }
-    fleet.runInterval(3);
-  }
-
-  private void vouchWithout(List<Integer> absentIds) {
-    fleet.scheduler.runUntilDone(admin.vouch(absentIds));
-    fleet.runInterval(10);
-  }
-
   private void assertConfirmsSavedCommit(Client client) {
     assertThat(runTask(() -> catchThrowable(() -> client.waitForPropagation(saved.revision()))))
         .isNull();
@@ -283,28 +299,5 @@ class VouchedTailTest {
   private void assertContinues(Client client) {
     putValue(client, "new");
     assertThat(readValue(client)).contains("new");
-  }
-
-  private void assertRefused(String message, ThrowingCallable operation) {
-    assertThat(runTask(() -> catchThrowable(operation)))
-        .isInstanceOf(RevmirrorException.class)
-        .hasMessageContaining(message);
-  }
-
-  private StoreClient connectClient() {
-    return runTask(() -> fleet.configureBuilder(StoreClient.builder(), process).connect());
-  }
-
-  private long putValue(Client client, String value) {
-    return runTask(() -> client.put(ROWS, "key", value).revision());
-  }
-
-  private Optional<String> readValue(Client client) {
-    return runTask(() -> client.readFresh(view -> view.get(ROWS, "key")).value());
-  }
-
-  private <T> T runTask(Supplier<T> task) {
-    return fleet.scheduler.runUntilDone(
-        CompletableFuture.supplyAsync(task, action -> ApplicationThread.start(process, action)));
   }
 }

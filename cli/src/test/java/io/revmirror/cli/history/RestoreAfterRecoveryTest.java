@@ -27,15 +27,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A revision of the tail of a vouched log stays ambiguous in a restored cluster. */
-class RestoreAfterVouchTest extends BackupFixture {
+/** A revision of the tail of a recovered log stays ambiguous in a restored cluster. */
+class RestoreAfterRecoveryTest extends BackupFixture {
   private static final long TAIL_REVISION = 2;
 
   @BeforeEach
-  void vouchForTail() throws IOException {
+  void recoverWithTail() throws IOException {
     assertThat(commitWrites("", "a=tail")).isEqualTo(TAIL_REVISION);
     waitUntilSaved();
-    vouchAndCommit(copyDisk(cluster.getDataDirectory(1)));
+    recoverAndCommit(copyDisk(cluster.getDataDirectory(1)));
     waitUntilSaved();
     backup.close();
   }
@@ -54,14 +54,14 @@ class RestoreAfterVouchTest extends BackupFixture {
 
   @ParameterizedTest
   @ValueSource(strings = {"", " --revision=" + TAIL_REVISION})
-  void continuousBackupAcrossTheVouchKeepsTheAmbiguity(String options) throws IOException {
+  void continuousBackupAcrossTheRecoveryKeepsTheAmbiguity(String options) throws IOException {
     restoreCluster(backupDirectory, options);
 
     assertTailRevisionIsAmbiguous();
   }
 
   @Test
-  void continuousBackupAfterTheVouchKeepsTheAmbiguity() throws IOException {
+  void continuousBackupAfterTheRecoveryKeepsTheAmbiguity() throws IOException {
     backupDirectory = directory.resolve("later-backup");
     startBackup(BackupSchedule.DEFAULT);
     waitUntilSaved();
@@ -178,7 +178,7 @@ class RestoreAfterVouchTest extends BackupFixture {
 
   private void assertTailRevisionIsAmbiguous() {
     assertThatThrownBy(() -> client.readAtLeast(TAIL_REVISION, view -> view.find(ROWS.selectAll())))
-        .hasMessageContaining("a vouch may have lost another commit");
+        .hasMessageContaining("a recovery may have lost another commit");
     assertThatThrownBy(() -> putWithGuard(TAIL_REVISION))
         .isInstanceOfSatisfying(
             RevmirrorException.class,

@@ -1,0 +1,102 @@
+package io.revmirror.server;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.revmirror.engine.disk.DiskTasks;
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.admin.RecoveryStatus;
+import io.revmirror.protocol.admin.RecoveryStatusRequest;
+import io.revmirror.protocol.cluster.Hello;
+import io.revmirror.protocol.rpc.RpcConnectionCache;
+import io.revmirror.server.consensus.NodeContext;
+import io.revmirror.server.consensus.RaftDriver;
+import io.revmirror.server.disk.RecoveryRecord;
+import io.revmirror.server.storage.NodeStorage;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Ends a node's part in a cluster that was recovered without it. Confined to the core loop.
+ *
+ * <p>It asks each peer that belongs to another cluster for that cluster's predecessors. A node
+ * without a log, such as a replacement with an outdated {@code cluster-id}, joins the successor.
+ * Any other node stops for good, so that it cannot revive its cluster with other absent nodes.
+ */
+final class SuccessorSearch {
+  private static final long TIMEOUT_NANOS = SECONDS.toNanos(2);
+  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(500);
+  private static final Logger LOGGER = LoggerFactory.getLogger(SuccessorSearch.class);
+
+  private final RaftDriver driver;
+  private final NodeContext context;
+  private final Runnable restarter;
+  private final Set<Endpoint> recentEndpoints = new HashSet<>();
+  private boolean hasSuccessor;
+
+  SuccessorSearch(RaftDriver driver, Runnable restarter) {
+    this.driver = driver;
+    this.restarter = restarter;
+    context = driver.getContext();
+  }
+
+  void queryForeignPeer(Endpoint endpoint) {
+    if (!recentEndpoints.add(endpoint)) {
+      return;
+    }
+    RpcConnectionCache connection =
+        new RpcConnectionCache(
+            context.environment().getNetwork(),
+            context.coreLoop().getUnguardedLoop(),
+            Hello.forClient(null, "node-" + context.getNodeId()),
+            TIMEOUT_NANOS);
+    DiskTasks.handleResult(
+        connection
+            .call(endpoint, new RecoveryStatusRequest(), TIMEOUT_NANOS)
+            .whenComplete((_, _) -> connection.close()),
+        context.coreLoop(),
+        reply -> {
+          scheduleRetry(endpoint);
+          if (reply instanceof RecoveryStatus status
+              && status.predecessorIds().contains(context.clusterId())) {
+            leaveCluster(status);
+          }
+        },
+        _ -> scheduleRetry(endpoint));
+  }
+
+  private void scheduleRetry(Endpoint endpoint) {
+    context.coreLoop().schedule(RETRY_DELAY_NANOS, () -> recentEndpoints.remove(endpoint));
+  }
+
+  private void leaveCluster(RecoveryStatus successor) {
+    if (hasSuccessor) {
+      return;
+    }
+    hasSuccessor = true;
+    driver.getRaft().setSuspended(true);
+    NodeStorage storage = driver.getStorage();
+    if (driver.getRaft().getLastPosition().index() == 0 && !storage.mayHaveCheckpointAfter(0)) {
+      LOGGER.info(
+          "Node {} joins cluster {}, which was recovered from {}",
+          context.getNodeId(),
+          successor.clusterId(),
+          context.clusterId());
+      DiskTasks.handleResult(
+          storage.saveRecovery(
+              successor.clusterId(), RecoveryRecord.ofPredecessors(successor.predecessorIds())),
+          context.coreLoop(),
+          _ -> restarter.run(),
+          context.coreLoop()::stopNode);
+    } else {
+      DiskTasks.handleResult(
+          storage.submitTask(() -> storage.getDirectory().markReplaced(successor.clusterId())),
+          context.coreLoop(),
+          cause -> context.coreLoop().stopNode(new IOException(cause)),
+          context.coreLoop()::stopNode);
+    }
+  }
+}

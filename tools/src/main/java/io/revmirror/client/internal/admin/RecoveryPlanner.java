@@ -1,0 +1,161 @@
+package io.revmirror.client.internal.admin;
+
+import static java.util.Comparator.comparingInt;
+import static java.util.Comparator.comparingLong;
+
+import io.revmirror.client.RevmirrorException;
+import io.revmirror.client.internal.Failures;
+import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.admin.RecoverRequest;
+import io.revmirror.protocol.admin.RecoveryPlan;
+import io.revmirror.protocol.admin.RecoveryStatus;
+import io.revmirror.protocol.cluster.Member;
+import io.revmirror.protocol.cluster.Topology;
+import java.util.Comparator;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Derives a {@link RecoveryPlan} from the statuses of all remaining nodes. */
+final class RecoveryPlanner {
+  /** Raft's order of logs. Among equal ones, the lowest node id is the greatest. */
+  private static final Comparator<RecoveryStatus> LOG_ORDER =
+      comparingLong((RecoveryStatus node) -> node.log().term())
+          .thenComparingLong(node -> node.log().index())
+          .thenComparing(comparingInt(RecoveryStatus::nodeId).reversed());
+
+  private final List<RecoveryStatus> nodes;
+  private final List<Integer> absentIds;
+  private final RecoveryStatus source;
+
+  /** Throws if the nodes have no log, or logs of unrelated clusters. */
+  RecoveryPlanner(List<RecoveryStatus> nodes, List<Integer> absentIds) {
+    this.nodes = nodes;
+    this.absentIds = absentIds;
+    List<RecoveryStatus> candidates =
+        nodes.stream().filter(node -> hasLog(node) && !isContinuedByAnother(node)).toList();
+    if (candidates.stream().map(RecoveryStatus::getLogClusterId).distinct().count() > 1) {
+      throw Failures.fromCode(
+          ErrorCode.CLUSTER_MISMATCH,
+          "the nodes have logs of different clusters: %s; stop the nodes of the unwanted ones, and empty their data directories or pass them as absent"
+              .formatted(
+                  candidates.stream()
+                      .map(node -> "node " + node.nodeId() + " of " + node.getLogClusterId())
+                      .collect(Collectors.joining(", "))));
+    }
+    source = candidates.stream().max(LOG_ORDER).orElseThrow(RecoveryPlanner::createNoLogFailure);
+  }
+
+  RecoveryStatus getSource() {
+    return source;
+  }
+
+  /** Returns the cluster of the source's log, and those from which it was recovered. */
+  List<UUID> listPredecessorIds() {
+    return Stream.concat(source.predecessorIds().stream(), Stream.of(source.getLogClusterId()))
+        .toList();
+  }
+
+  /**
+   * Returns whether the nodes elect a leader as they are. A recovery would race with that election,
+   * as would the repetition of one that has moved all nodes.
+   */
+  boolean canElectLeader() {
+    return source.removedIds().containsAll(absentIds)
+        && !source.isPending()
+        && nodes.stream().allMatch(node -> node.clusterId().equals(source.clusterId()))
+        && !hasMajority(RecoveryStatus::isDamaged);
+  }
+
+  RecoveryPlan createPlan() {
+    long term = findMaximum(nodes, node -> node.topology().term()) + 2;
+    List<RecoveryStatus> keptNodes = nodes.stream().filter(this::hasPrefixOfSource).toList();
+    return new RecoveryPlan(
+        createClusterId(term),
+        source.getLogClusterId(),
+        source.nodeId(),
+        absentIds,
+        nodes.stream()
+            .filter(node -> !hasPrefixOfSource(node))
+            .map(RecoveryStatus::nodeId)
+            .toList(),
+        term,
+        findMaximum(keptNodes, RecoveryStatus::committedRevision),
+        source.log().revision(),
+        hasMajority(
+            node -> node.isIntact() && node.getLogClusterId().equals(source.getLogClusterId())));
+  }
+
+  /** One slow clock cannot select a revision that was used, because the latest one counts. */
+  RecoverRequest createRequest(RecoveryPlan plan, RecoveryStatus node, long aboveRevision) {
+    return new RecoverRequest(
+        plan,
+        listPredecessorIds(),
+        Math.max(aboveRevision, findMaximum(nodes, other -> other.log().revision())),
+        findMaximum(nodes, RecoveryStatus::timeMillis),
+        node.instanceId(),
+        node.log());
+  }
+
+  /**
+   * Concurrent runs derive the same id, so they do the same work. No id repeats for another
+   * history, because the source has a new {@code instanceId} once it has founded a cluster.
+   */
+  private UUID createClusterId(long term) {
+    ByteWriter writer =
+        new ByteWriter()
+            .writeUuid(source.clusterId())
+            .writeLong(source.instanceId())
+            .writeLong(term)
+            .writeList(absentIds, (id, output) -> output.writeInt(id));
+    source.log().writeTo(writer);
+    UUID hash = UUID.nameUUIDFromBytes(writer.toByteArray());
+    return new UUID(
+        (hash.getMostSignificantBits() & ~0xF000L) | (Topology.RESTORED_ID_VERSION << 12),
+        hash.getLeastSignificantBits());
+  }
+
+  /** Two logs of one cluster that end in the same term are prefixes of that term's leader's. */
+  private boolean hasPrefixOfSource(RecoveryStatus node) {
+    return !hasLog(node)
+        || (node.getLogClusterId().equals(source.getLogClusterId())
+            && node.log().term() == source.log().term());
+  }
+
+  /** Returns whether an interrupted recovery has already continued the log of {@code node}. */
+  private boolean isContinuedByAnother(RecoveryStatus node) {
+    return node.isPending()
+        && nodes.stream()
+            .anyMatch(
+                other ->
+                    !other.isPending()
+                        && other.plan() != null
+                        && other.plan().previousClusterId().equals(node.getLogClusterId()));
+  }
+
+  private boolean hasMajority(Predicate<RecoveryStatus> predicate) {
+    List<Integer> voterIds =
+        source.topology().members().stream().filter(Member::voter).map(Member::id).toList();
+    return 2
+            * nodes.stream().filter(predicate.and(node -> voterIds.contains(node.nodeId()))).count()
+        > voterIds.size();
+  }
+
+  private static boolean hasLog(RecoveryStatus node) {
+    return node.log().index() > 0;
+  }
+
+  private static long findMaximum(
+      List<RecoveryStatus> nodes, ToLongFunction<RecoveryStatus> function) {
+    return nodes.stream().mapToLong(function).max().orElseThrow();
+  }
+
+  private static RevmirrorException createNoLogFailure() {
+    return Failures.fromCode(
+        ErrorCode.PRECONDITION_FAILED, "no remaining node has a log; restore a backup");
+  }
+}
