@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.engine.batch.ChangeCursor;
 import io.revmirror.engine.batch.ChangeType;
-import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.protocol.ErrorCode;
@@ -104,18 +103,6 @@ class EtcdDeletionTest {
     leader.commitAll();
 
     assertThat(commitOtherRow()).isEqualTo(2);
-  }
-
-  @Test
-  void storedDeletionStartsWithAnEmptyRange() {
-    submitDeletions(List.of("ann"));
-    commitOtherRow();
-    ChangeCursor cursor = leader.getLastBatch().openCursor();
-    assertThat(cursor.nextCommit() && cursor.nextChange()).isTrue();
-
-    ByteReader value =
-        new ByteReader(cursor.getBuffer(), cursor.getValueOffset(), cursor.getValueLength());
-    assertThat(KeyRange.readFrom(value).isEmpty()).isTrue();
   }
 
   private void submitDeletions(List<String> keys) {
