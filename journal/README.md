@@ -114,6 +114,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [etcd-ranges](etcd-ranges.md): The rows of a large `Range` are encoded in native memory, so the collector does not copy them.
 - [command-line](command-line.md): A dynamic class archive shortens each command's start.
 - [import-export](import-export.md): Declare types, resume by line number, and refuse ambiguous input.
+- [import-guesses](import-guesses.md): Refuse a second possible header, a repeated key and a key field that is the whole header; key templates are injective.
 - [operator-status](operator-status.md): Report silent mirrors as unresponsive, and count a node as caught up only once it has applied the log.
 - [certificate-rotation](certificate-rotation.md): Poll the certificate files for changes, and keep revoked names in the membership.
 - [hardened-hosts](hardened-hosts.md): Ship native libraries unpacked, answer probes without a certificate, and size the heap by the container.
@@ -187,7 +188,6 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-count-guard-on-recreated-index](bug-count-guard-on-recreated-index.md): A count guard from a lagging mirror failed with `INDEX_NOT_FOUND` for an index that had been dropped and created again.
 - [bug-created-index-shares-prefix](bug-created-index-shares-prefix.md): `Transaction.createIndex` kept the caller's key prefix array.
 - [bug-csv-line-number-too-high](bug-csv-line-number-too-high.md): A CSV import printed a resume line that was too high, and the resumed import skipped a row.
-- [bug-csv-title-becomes-header](bug-csv-title-becomes-header.md): Open: a CSV title that names the key column can become the header, and wrong rows are saved with exit code 0.
 - [bug-cursor-unused-bits](bug-cursor-unused-bits.md): A cursor with a modified last character was accepted.
 - [bug-deleted-cache-directory](bug-deleted-cache-directory.md): A running mirror never created its deleted cache directory again, so its next start downloaded a snapshot.
 - [bug-demo-signal-during-format](bug-demo-signal-during-format.md): A signal while `demo` formatted its nodes left its temporary directory.

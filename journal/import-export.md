@@ -20,7 +20,7 @@ row by row. Its siblings are valid CSV, so a stricter parser would not have foun
 |---|---|---|
 | A lone `"` in one column of two rows | One row | Refused if the first and last line each have a whole row's cells |
 | `1, "Smith, John",` or `1,Smith, John,` under three columns | Shifted cells, with the empty excess one ignored | Refused |
-| A title such as `Sorted by,ID` | The header | [Refused](bug-csv-title-becomes-header.md) if a later row reads as the header too |
+| A title such as `Sorted by,ID` | The header | [Refused](import-guesses.md) if a later row names the key column too |
 
 Refusing every cell with a line break would be simpler, but spreadsheets write them routinely. An address whose last line has
 enough commas is still ambiguous, and needs `--quotes enclosing`.

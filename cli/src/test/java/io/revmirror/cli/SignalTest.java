@@ -91,7 +91,7 @@ class SignalTest {
 
   @Test
   void interruptedImportPrintsItsResumeLine() throws Exception {
-    Process process = startCommand("import -");
+    Process process = startCommand("import - --duplicate-keys last");
     await()
         .atMost(TIMEOUT)
         .until(

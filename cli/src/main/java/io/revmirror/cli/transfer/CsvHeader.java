@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.dataformat.csv.CsvFactory;
 import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import com.fasterxml.jackson.dataformat.csv.CsvSchema;
+import io.revmirror.protocol.read.IndexedPointer;
 import java.io.IOException;
 import java.io.Reader;
 import java.util.ArrayList;
@@ -25,11 +26,9 @@ record CsvHeader(List<String> names, char delimiter, boolean isPadded, QuoteMode
   private static final CsvFactory TRIMMING_FACTORY =
       CsvFactory.builder().enable(CsvParser.Feature.TRIM_SPACES).build();
 
-  /**
-   * Returns the row {@code text} as a header if a delimiter gives it a column {@code keyColumn}.
-   */
-  static @Nullable CsvHeader parseHeader(String text, String keyColumn, QuoteMode quoteMode)
-      throws IOException {
+  /** Returns the row {@code text} as a header if a delimiter gives it the key columns. */
+  static @Nullable CsvHeader parseHeader(String text, CsvOptions options) throws IOException {
+    QuoteMode quoteMode = options.quoteMode();
     String unquoted = text.replaceAll("\"[^\"]*\"", "_");
     CsvHeader header = null;
     for (int index = 0; index < DELIMITERS.length(); index++) {
@@ -39,7 +38,7 @@ record CsvHeader(List<String> names, char delimiter, boolean isPadded, QuoteMode
               && unquoted.replace(delimiter + " ", "").indexOf(delimiter) < 0;
       CsvHeader candidate =
           new CsvHeader(splitNames(text, delimiter, quoteMode), delimiter, isPadded, quoteMode);
-      if (candidate.findColumn(keyColumn) < 0) {
+      if (options.listKeyColumns().stream().anyMatch(name -> candidate.findColumn(name) < 0)) {
         continue;
       }
       if (header != null && !header.listNamedColumns().equals(candidate.listNamedColumns())) {
@@ -52,7 +51,45 @@ record CsvHeader(List<String> names, char delimiter, boolean isPadded, QuoteMode
         header = candidate;
       }
     }
+    if (header != null && header.listNamedColumns().size() == 1) {
+      requireSingleColumn(text, header);
+    }
     return header;
+  }
+
+  /**
+   * Returns whether a delimiter gives the row {@code text} the key columns, apart from case, spaces
+   * and invisible characters.
+   */
+  static boolean namesKeyColumns(String text, CsvOptions options) throws IOException {
+    List<String> keyColumns = normalizeNames(options.listKeyColumns());
+    for (int index = 0; index < DELIMITERS.length(); index++) {
+      if (normalizeNames(splitNames(text, DELIMITERS.charAt(index), options.quoteMode()))
+          .containsAll(keyColumns)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static List<String> normalizeNames(List<String> names) {
+    return names.stream().map(IndexedPointer::normalizeName).toList();
+  }
+
+  /** Any row is one column under a delimiter that it lacks, so that is no evidence for it. */
+  private static void requireSingleColumn(String text, CsvHeader header) throws IOException {
+    for (int index = 0; index < DELIMITERS.length(); index++) {
+      List<String> names =
+          splitNames(text, DELIMITERS.charAt(index), header.quoteMode).stream()
+              .filter(name -> !name.isEmpty())
+              .toList();
+      if (names.size() > 1) {
+        throw new IllegalArgumentException(
+            "the key field '%s' is the whole header, which also reads as the columns %s; combine columns with --key-template '{%s}', or quote the header if it is one name"
+                .formatted(
+                    header.listNamedColumns().getFirst(), names, String.join("}/{", names)));
+      }
+    }
   }
 
   List<String> listNamedColumns() {
@@ -103,7 +140,7 @@ record CsvHeader(List<String> names, char delimiter, boolean isPadded, QuoteMode
     return cells;
   }
 
-  static List<String> splitNames(String text, char delimiter, QuoteMode quoteMode)
+  private static List<String> splitNames(String text, char delimiter, QuoteMode quoteMode)
       throws IOException {
     try (CsvParser parser = createParser(Reader.of(text), delimiter, true, quoteMode)) {
       parser.nextToken();

@@ -8,7 +8,7 @@ import java.io.IOException;
 import java.io.StringWriter;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
+import java.util.ArrayList;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Converts the cells of a CSV row to a key and a value: from the columns {@code key} and {@code
- * value}, or with a key field as a JSON object of all non-empty cells.
+ * value}, or with a key template as a JSON object of all non-empty cells.
  */
 final class CsvMapping {
   static final List<String> EXPORT_COLUMNS =
@@ -25,7 +25,8 @@ final class CsvMapping {
   private static final Pattern ROUNDED_NUMBER = Pattern.compile("\\d([.,]\\d+)?E\\+\\d+");
 
   private final CsvHeader header;
-  private final int keyColumn;
+  private final @Nullable KeyTemplate keyTemplate;
+  private final int[] keyColumns;
   private final int keyEncodingColumn;
   private final int valueColumn;
   private final int valueEncodingColumn;
@@ -38,30 +39,29 @@ final class CsvMapping {
   private int minRowWidth;
 
   private final SplitNumberCheck splitNumberCheck;
-  private boolean isFirstRow = true;
 
   /**
    * {@code rowScanner} passes the cells of each row to its argument, if it can read the file again.
    */
   CsvMapping(
       CsvHeader header,
-      @Nullable String keyField,
-      Map<String, ColumnType> typesByName,
+      CsvOptions options,
       Consumer<Consumer<List<String>>> rowScanner) {
     this.header = header;
-    keyColumn = header.requireColumn(keyField == null ? "key" : keyField);
-    keyEncodingColumn = keyField == null ? header.findColumn("key_encoding") : -1;
-    valueColumn = keyField == null ? header.requireColumn("value") : -1;
+    keyTemplate = options.keyTemplate();
+    keyColumns = options.listKeyColumns().stream().mapToInt(header::requireColumn).toArray();
+    keyEncodingColumn = keyTemplate == null ? header.findColumn("key_encoding") : -1;
+    valueColumn = keyTemplate == null ? header.requireColumn("value") : -1;
     valueEncodingColumn = header.findColumn("value_encoding");
     types = new ColumnType[header.names().size()];
     Arrays.fill(types, ColumnType.STRING);
-    typesByName.forEach((name, type) -> types[header.requireColumn(name)] = type);
-    if (keyField == null) {
+    options.typesByName().forEach((name, type) -> types[header.requireColumn(name)] = type);
+    if (keyTemplate == null) {
       requireOnlyExportColumns();
     }
     namedWidth = header.getNamedWidth();
     minRowWidth = types.length;
-    splitNumberCheck = new SplitNumberCheck(header, namedWidth, keyColumn);
+    splitNumberCheck = new SplitNumberCheck(header, namedWidth, keyColumns);
     if (namedWidth < types.length) {
       rowScanner.accept(
           cells -> {
@@ -75,26 +75,47 @@ final class CsvMapping {
 
   RowParser.ParsedRow convertRow(List<String> cells) throws IOException {
     requireCellsMatchHeader(cells);
-    if (isFirstRow
-        && valueColumn < 0
-        && cells.get(keyColumn).equalsIgnoreCase(header.names().get(keyColumn))) {
-      throw new IllegalArgumentException(
-          "this row and the one above it both name the key column; remove the one that is not the header");
-    }
-    isFirstRow = false;
     requireUnshiftedCells(cells);
-    CsvCell key = getCell(cells, keyColumn, keyEncodingColumn);
-    if (key.encoding().isBlank()) {
-      requireUnalteredKey(key.text());
-    }
-    if (valueColumn < 0 && cells.contains("") && TOTAL_LABEL.matcher(key.text()).matches()) {
+    if (keyTemplate != null && cells.contains("") && hasTotalLabel(cells)) {
       throw new IllegalArgumentException("the row is a spreadsheet's totals row; remove it");
     }
+    byte[] key = convertKey(cells);
     byte[] value =
         valueColumn >= 0
             ? getCell(cells, valueColumn, valueEncodingColumn).decodeBytes()
             : createObject(cells);
-    return new RowParser.ParsedRow(key.decodeBytes(), value);
+    return new RowParser.ParsedRow(key, value);
+  }
+
+  byte[] convertKey(List<String> cells) {
+    requireNamedCells(cells);
+    if (keyTemplate == null) {
+      CsvCell key = getCell(cells, keyColumns[0], keyEncodingColumn);
+      if (key.encoding().isBlank()) {
+        requireUnalteredKey(key.text());
+      }
+      return key.decodeBytes();
+    }
+    List<String> values = new ArrayList<>(keyColumns.length);
+    for (int column : keyColumns) {
+      requireUnalteredKey(cells.get(column));
+      values.add(cells.get(column));
+    }
+    return keyTemplate.formatKey(values).getBytes(UTF_8);
+  }
+
+  private boolean hasTotalLabel(List<String> cells) {
+    return Arrays.stream(keyColumns)
+        .anyMatch(column -> TOTAL_LABEL.matcher(cells.get(column)).matches());
+  }
+
+  private void requireNamedCells(List<String> cells) {
+    for (int column = cells.size(); column < namedWidth; column++) {
+      if (isNamed(column)) {
+        throw new IllegalArgumentException(
+            "the row ends before column '" + header.names().get(column) + "'");
+      }
+    }
   }
 
   private void requireOnlyExportColumns() {
@@ -114,20 +135,28 @@ final class CsvMapping {
       throw new IllegalArgumentException(
           "the row starts with a byte order mark, as the header of an appended file does; remove the header or the mark");
     }
-    if (isRepeatedHeader(cells)) {
+    if (hasKeyColumnName(cells) && isRepeatedHeader(cells)) {
       throw new IllegalArgumentException("the row repeats the header");
     }
-    for (int column = 0; column < Math.max(cells.size(), types.length); column++) {
-      if (isNamed(column) && column >= cells.size()) {
-        throw new IllegalArgumentException(
-            "the row ends before column '" + header.names().get(column) + "'");
-      }
-      if (!isNamed(column) && column < cells.size() && !cells.get(column).isBlank()) {
+    requireNamedCells(cells);
+    for (int column = 0; column < cells.size(); column++) {
+      if (!isNamed(column) && !cells.get(column).isBlank()) {
         throw new IllegalArgumentException(
             "column %d has '%.80s' but no name in the header"
                 .formatted(column + 1, cells.get(column)));
       }
     }
+  }
+
+  /** Spares almost every row the comparison with the whole header. */
+  private boolean hasKeyColumnName(List<String> cells) {
+    String name = header.names().get(keyColumns[0]);
+    for (String cell : cells) {
+      if (cell.strip().equalsIgnoreCase(name)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns whether the row has all column names, in another order or letter case but not both. */
@@ -179,7 +208,7 @@ final class CsvMapping {
     if (CsvCell.hasOuterSpace(key)) {
       throw new IllegalArgumentException("key '%.80s' starts or ends with a space".formatted(key));
     }
-    if (ROUNDED_NUMBER.matcher(key).matches()) {
+    if (key.contains("E+") && ROUNDED_NUMBER.matcher(key).matches()) {
       throw new IllegalArgumentException(
           "key '%.80s' was rounded by a spreadsheet; format the column as text".formatted(key));
     }

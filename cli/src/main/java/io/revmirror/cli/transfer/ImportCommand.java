@@ -8,6 +8,7 @@ import io.revmirror.cli.command.ProgressTimer;
 import io.revmirror.cli.command.ReasonOption;
 import io.revmirror.cli.command.ShutdownDelay;
 import io.revmirror.cli.command.Subcommand;
+import io.revmirror.cli.command.TerminalText;
 import io.revmirror.cli.command.UsageException;
 import io.revmirror.client.BulkWriter;
 import io.revmirror.client.RevmirrorException;
@@ -45,6 +46,12 @@ final class ImportCommand extends Subcommand {
 
   record DryRunResult(long rowCount) {}
 
+  /** What a row does whose key is that of an earlier row. */
+  enum DuplicateKeyMode {
+    REFUSE,
+    LAST
+  }
+
   @Parameters(paramLabel = "FILE", description = "The file, or - for standard input.")
   Path file;
 
@@ -64,9 +71,27 @@ final class ImportCommand extends Subcommand {
   @Nullable String keyField;
 
   @Option(
+      names = "--key-template",
+      paramLabel = "TEXT",
+      description = "Like --key-field, with a key of several fields, such as '{member}/{group}'.")
+  @Nullable String keyTemplateText;
+
+  @Option(
+      names = "--duplicate-keys",
+      paramLabel = "MODE",
+      description = "If a key repeats: refuse (the default) or keep the last row.")
+  DuplicateKeyMode duplicateKeyMode = DuplicateKeyMode.REFUSE;
+
+  @Option(
+      names = "--header-line",
+      paramLabel = "N",
+      description = "The CSV header is on line N. Default: the only row that names the key column.")
+  @Nullable Long headerLine;
+
+  @Option(
       names = "--type",
       paramLabel = "COLUMN=TYPE",
-      description = "With --key-field, store a CSV column as integer, number, boolean or json.")
+      description = "Store a CSV column as integer, number, boolean, timestamp or json.")
   Map<String, ColumnType> typesByName = new LinkedHashMap<>();
 
   @Option(
@@ -92,13 +117,19 @@ final class ImportCommand extends Subcommand {
 
   @Mixin ReasonOption reason;
 
+  private @Nullable KeyTemplate keyTemplate;
+
   @Override
   protected void run() throws IOException {
     if (firstLine < 1) {
       throw new UsageException("--from-line must be positive: " + firstLine);
     }
-    if (!typesByName.isEmpty() && (keyField == null || !isCsv())) {
-      throw new UsageException("--type needs a CSV file and --key-field");
+    if (headerLine != null && (headerLine < 1 || !isCsv())) {
+      throw new UsageException("--header-line needs a CSV file and must be positive: " + headerLine);
+    }
+    keyTemplate = createKeyTemplate();
+    if (!typesByName.isEmpty() && (keyTemplate == null || !isCsv())) {
+      throw new UsageException("--type needs a CSV file, and --key-field or --key-template");
     }
     // An interrupt ends a blocked read only on a channel.
     try (FileChannel channel =
@@ -115,6 +146,20 @@ final class ImportCommand extends Subcommand {
         importRows(input);
       }
     }
+  }
+
+  private @Nullable KeyTemplate createKeyTemplate() {
+    if (keyTemplateText == null) {
+      return keyField == null ? null : KeyTemplate.ofField(keyField);
+    }
+    if (keyField != null) {
+      throw new UsageException("pass either --key-field or --key-template");
+    }
+    return KeyTemplate.parseTemplate(keyTemplateText);
+  }
+
+  private CsvOptions createCsvOptions() {
+    return new CsvOptions(keyTemplate, typesByName, quoteMode, headerLine);
   }
 
   private void importRows(Reader input) {
@@ -158,8 +203,8 @@ final class ImportCommand extends Subcommand {
   }
 
   /**
-   * Passes on each row with its line number, and returns their count. {@code onFailure} gets the
-   * line of a row that cannot be read.
+   * Passes on each row with its line number, and returns their count. {@code onFailure} gets a line
+   * before which every row has been passed on or skipped.
    */
   private long readRows(
       Reader input, LongConsumer onFailure, BiConsumer<Long, RowParser.ParsedRow> action) {
@@ -168,23 +213,26 @@ final class ImportCommand extends Subcommand {
     RowParser parser =
         isCsv()
             ? new CsvRowParser(
-                reader,
-                keyField,
-                typesByName,
-                quoteMode,
-                firstLine,
-                getErrorOutput()::println,
-                this::scanRows)
-            : new JsonLinesParser(reader, keyField);
+                reader, createCsvOptions(), getErrorOutput()::println, this::scanRows)
+            : new JsonLinesParser(reader, keyTemplate);
     long rowCount = 0;
-    try {
+    boolean hasReadRow = false;
+    try (KeyLineTable keyLines = new KeyLineTable()) {
       skipByteOrderMark(reader);
       while (parser.nextRow()) {
+        hasReadRow = true;
         limit.startRow();
-        if (parser.getLineNumber() >= firstLine) {
+        long lineNumber = parser.getLineNumber();
+        if (lineNumber >= firstLine) {
           RowParser.ParsedRow row = parser.parseRow();
-          action.accept(parser.getLineNumber(), prefixAndCheckRow(row, parser.getLineNumber()));
+          RowParser.ParsedRow prefixedRow = prefixAndCheckRow(row, lineNumber);
+          if (duplicateKeyMode == DuplicateKeyMode.REFUSE) {
+            requireNewKey(keyLines, row.key(), lineNumber);
+          }
+          action.accept(lineNumber, prefixedRow);
           rowCount++;
+        } else if (duplicateKeyMode == DuplicateKeyMode.REFUSE) {
+          addSkippedKey(keyLines, parser);
         }
       }
       return rowCount;
@@ -192,11 +240,33 @@ final class ImportCommand extends Subcommand {
       onFailure.accept(parser.getLineNumber());
       throw e;
     } catch (IOException | IllegalArgumentException e) {
-      onFailure.accept(parser.getLineNumber());
-      throw createLineError(
-          e instanceof ClosedByInterruptException ? ErrorCode.CLOSED : ErrorCode.INVALID_REQUEST,
-          Math.max(1, parser.getLineNumber()),
-          describeCause(e));
+      // The search for the header reads ahead, so it can fail beyond rows that are not saved.
+      onFailure.accept(hasReadRow ? parser.getLineNumber() : firstLine);
+      ErrorCode code =
+          switch (e) {
+            case ClosedByInterruptException _ -> ErrorCode.CLOSED;
+            case InvalidKeyException _ -> ErrorCode.INVALID_KEY;
+            default -> ErrorCode.INVALID_REQUEST;
+          };
+      throw createLineError(code, Math.max(1, parser.getLineNumber()), describeCause(e));
+    }
+  }
+
+  private static void requireNewKey(KeyLineTable keyLines, byte[] key, long lineNumber) {
+    long earlierLine = keyLines.putIfAbsent(key, lineNumber);
+    if (earlierLine != 0) {
+      throw new IllegalArgumentException(
+          "key '%.200s' is also that of line %d; remove one row, add a field to the key with --key-template, or pass '--duplicate-keys last' to keep the last row"
+              .formatted(TerminalText.formatBytes(key), earlierLine));
+    }
+  }
+
+  /** A resumed import must not replace a row that its first run has saved. */
+  private static void addSkippedKey(KeyLineTable keyLines, RowParser parser) {
+    try {
+      keyLines.putIfAbsent(parser.parseKey(), parser.getLineNumber());
+    } catch (IOException | IllegalArgumentException _) {
+      // No run has saved a row without a valid key.
     }
   }
 
@@ -212,7 +282,7 @@ final class ImportCommand extends Subcommand {
       BufferedReader reader = new BufferedReader(limit);
       skipByteOrderMark(reader);
       CsvRowParser parser =
-          new CsvRowParser(reader, keyField, typesByName, quoteMode, firstLine, _ -> {}, _ -> {});
+          new CsvRowParser(reader, createCsvOptions(), _ -> {}, _ -> {});
       while (parser.nextRow()) {
         limit.startRow();
         action.accept(parser.getCells());

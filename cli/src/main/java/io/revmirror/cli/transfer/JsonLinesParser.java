@@ -8,23 +8,24 @@ import io.revmirror.cli.command.Json;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one JSON object per line: a key and a value, or with a key field the value itself. JSON
+ * Reads one JSON object per line: a key and a value, or with a key template the value itself. JSON
  * that becomes a value is copied character for character, so numbers and member order never change.
  */
 final class JsonLinesParser implements RowParser {
   private final BufferedReader reader;
-  private final @Nullable String keyField;
+  private final @Nullable KeyTemplate keyTemplate;
   private String line = "";
   private long lineNumber;
 
-  JsonLinesParser(BufferedReader reader, @Nullable String keyField) {
+  JsonLinesParser(BufferedReader reader, @Nullable KeyTemplate keyTemplate) {
     this.reader = reader;
-    this.keyField = keyField;
+    this.keyTemplate = keyTemplate;
   }
 
   @Override
@@ -47,9 +48,9 @@ final class JsonLinesParser implements RowParser {
         throw new IllegalArgumentException("expected one JSON object on each line");
       }
       ParsedRow row =
-          keyField == null
+          keyTemplate == null
               ? readKeyAndValue(parser, line)
-              : new ParsedRow(readKeyField(parser, keyField), line.strip().getBytes(UTF_8));
+              : new ParsedRow(readKey(parser, keyTemplate), line.strip().getBytes(UTF_8));
       if (parser.nextToken() != null) {
         throw new IllegalArgumentException("the line continues after its JSON object");
       }
@@ -86,26 +87,35 @@ final class JsonLinesParser implements RowParser {
     return new ParsedRow(keys.getFirst(), values.getFirst());
   }
 
-  private static byte[] readKeyField(JsonParser parser, String keyField) throws IOException {
-    byte[] key = null;
+  private static byte[] readKey(JsonParser parser, KeyTemplate template) throws IOException {
+    List<String> names = template.fieldNames();
+    String[] values = new String[names.size()];
     while (parser.nextValue() != JsonToken.END_OBJECT) {
-      if (parser.currentName().equals(keyField)) {
-        key = readText(parser);
+      for (int index = 0; index < values.length; index++) {
+        if (parser.currentName().equals(names.get(index))) {
+          values[index] = readString(parser);
+        }
       }
       parser.skipChildren();
     }
-    if (key == null) {
-      throw new IllegalArgumentException("the object has no member '" + keyField + "'");
+    int missingIndex = Arrays.asList(values).indexOf(null);
+    if (missingIndex >= 0) {
+      throw new IllegalArgumentException(
+          "the object has no member '" + names.get(missingIndex) + "'");
     }
-    return key;
+    return RowParser.encodeUtf8(template.formatKey(Arrays.asList(values)));
   }
 
   private static byte[] readText(JsonParser parser) throws IOException {
+    return RowParser.encodeUtf8(readString(parser));
+  }
+
+  private static String readString(JsonParser parser) throws IOException {
     if (!parser.hasToken(JsonToken.VALUE_STRING) && !parser.hasToken(JsonToken.VALUE_NUMBER_INT)) {
       throw new IllegalArgumentException(
           "member '" + parser.currentName() + "' must be a string or an integer");
     }
-    return RowParser.encodeUtf8(parser.getText());
+    return parser.getText();
   }
 
   private static byte[] readValue(JsonParser parser, String line) throws IOException {

@@ -19,6 +19,15 @@ interface RowParser {
    */
   ParsedRow parseRow() throws IOException;
 
+  /**
+   * Returns only the key of the current row, which need not be valid otherwise.
+   *
+   * @throws IllegalArgumentException if the key is invalid
+   */
+  default byte[] parseKey() throws IOException {
+    return parseRow().key();
+  }
+
   /** Returns the line, counted from 1, on which the row last read or being read starts. */
   long getLineNumber();
 

@@ -19,11 +19,13 @@ final class SplitNumberCheck {
   private final BitSet columnsWithLeadingZero = new BitSet();
 
   /** Without unnamed last columns, a split cell makes its row wider than the header. */
-  SplitNumberCheck(CsvHeader header, int namedWidth, int keyColumn) {
+  SplitNumberCheck(CsvHeader header, int namedWidth, int[] keyColumns) {
     if (header.delimiter() == ',' && !header.isPadded() && namedWidth < header.names().size()) {
       candidateColumns.set(0, namedWidth - 1);
       // Keys are often small or zero-padded numbers.
-      candidateColumns.clear(Math.max(0, keyColumn - 1), keyColumn + 1);
+      for (int keyColumn : keyColumns) {
+ candidateColumns.clear(Math.max(0, keyColumn - 1), keyColumn + 1);
+}
     }
   }
 

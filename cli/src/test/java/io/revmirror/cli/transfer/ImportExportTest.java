@@ -37,6 +37,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -152,10 +153,7 @@ class ImportExportTest {
       RowParser parser =
           new CsvRowParser(
               new BufferedReader(Reader.of(content)),
-              "id",
-              Map.of(),
-              QuoteMode.ENCLOSING,
-              /* firstLine= */ 1,
+new CsvOptions(KeyTemplate.ofField("id"), Map.of(), QuoteMode.ENCLOSING, null),
               _ -> {},
               _ -> {});
       assertThat(parser.nextRow()).as(content).isTrue();
@@ -176,14 +174,6 @@ class ImportExportTest {
         .isEqualTo(Map.of("a", "{\"Unit\\nprice\":\"1\\n2\",\"id\":\"a\"}", "b", "\"", "c", "\""));
   }
 
-  @Test
-  void titleThatNamesTheKeyColumnIsRefused() throws IOException {
-    assertThat(
-            importText("rows.csv", "Sorted by,ID\nowner,id\nacme,1\n", "--key-field=id --dry-run")
-                .waitForError())
-        .contains("line 2", "both name the key column");
-  }
-
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -195,12 +185,24 @@ class ImportExportTest {
         "ID\na\nb\n\nSorted by,ID\n",
         "Sorted by,id\nExported,today\nowner,year,id\nacme,2020,1\n",
         "Sorted by,id\nExported,today\nid;owner\n1;acme\n",
-        "id,all\nExported,today\n\nid,owner\n1,acme\n"
+        "id,all\nExported,today\n\nid,owner\n1,acme\n",
+        "Sorted by,ID\nowner,id\nacme,1\n",
+        "ID,All,Exported\nID,note,note\n1,a,b\n",
+        "id,all\nowner,id\nacme,1\n",
+        "id,all\n\nowner,id\nacme,1\n",
+        "Sorted by,id\nid,owner\n1,acme\n",
+        "Sorted by,id\nid\u00a0,owner\n1,acme\n",
+        "Sorted by,id\n,\nid,owner\n1,acme\n",
+        "ID,all\nExported by acme,today\nid,owner\n1,acme\n"
       })
   void noRowIsSavedUnderATitle(String content) throws IOException {
     String prefix = UUID.randomUUID() + "/";
     assertThat(importText("a.csv", content, "--key-field=id --prefix=" + prefix).waitForError())
-        .contains("both name the key column", "--from-line 1)");
+        .contains("either could be the header", "--header-line", "--from-line 1)");
+    assertThat(
+            importText("a.csv", content, "--key-field=id --from-line=3 --prefix=" + prefix)
+                .waitForError())
+        .contains("either could be the header");
     assertThat(readRows(prefix)).isEmpty();
   }
 
@@ -222,19 +224,26 @@ class ImportExportTest {
         "id,ID\na,b\nc,id\n",
         "id\na;b\nc\n"
       })
-  void dataCellMayEqualTheKeyColumnName(String content) throws IOException {
+  void headerLineLetsADataCellEqualTheKeyColumnName(String content) throws IOException {
     String prefix = UUID.randomUUID() + "/";
-    importText("a.csv", content, "--key-field=id --prefix=" + prefix).waitForOutput();
+    importText("a.csv", content, "--key-field=id --header-line=1 --prefix=" + prefix).waitForOutput();
     assertThat(readRows(prefix)).hasSize(2);
   }
 
-  @Test
-  void secondHeaderWithDuplicateNamesIsRefused() throws IOException {
-    String content = "ID,All,Exported\nID,note,note\n1,a,b\n";
-    assertThat(
-            importText("a.csv", content, "--key-field=ID --prefix=duplicate-names/").waitForError())
-        .contains("line 2", "both name the key column");
-    assertThat(readRows("duplicate-names/")).isEmpty();
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 30})
+  void headerLineSkipsAnyTitle(int titleCount) throws IOException {
+    String prefix = UUID.randomUUID() + "/";
+    String content = "\"Sorted by,id\r\n".repeat(titleCount) + "id;owner\n1;acme\n2\n";
+    String options = "--key-field=id --prefix=" + prefix + " --header-line=";
+
+    assertThat(importText("a.csv", content, options + (titleCount + 2)).waitForError())
+        .contains("is not a header with a column 'id'");
+    assertThat(importText("a.csv", content, options + 99).waitForError()).contains("ends before");
+    assertThat(importText("a.csv", content, options + (titleCount + 1)).waitForError())
+        .contains("line " + (titleCount + 3) + ": the row ends");
+
+    assertThat(readRows(prefix)).isEqualTo(Map.of("1", "{\"id\":\"1\",\"owner\":\"acme\"}"));
   }
 
   @ParameterizedTest
@@ -242,18 +251,131 @@ class ImportExportTest {
   void fromLineSkipsASecondHeader(String secondHeader) throws IOException {
     String prefix = UUID.randomUUID() + "/";
     String content = "id,owner\n\n" + secondHeader + "\n1,acme\n";
-    String options = "--key-field=id --prefix=" + prefix;
-    assertThat(importText("a.csv", content, options + " --from-line=3").waitForError())
-        .contains("both name the key column");
 
-    importText("a.csv", content, options + " --from-line=4").waitForOutput();
+    importText("a.csv", content, "--key-field=id --header-line=1 --from-line=4 --prefix=" + prefix)
+        .waitForOutput();
 
     assertThat(readRows(prefix)).isEqualTo(Map.of("1", "{\"id\":\"1\",\"owner\":\"acme\"}"));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"csv|id,role|%d,%s", "jsonl|''|{\"id\":\"%d\",\"role\":\"%s\"}"})
+  void repeatedKeyIsRefusedAlsoAfterAResume(String extension, String header, String rowFormat)
+      throws IOException {
+    String prefix = UUID.randomUUID() + "/";
+    String content =
+        IntStream.rangeClosed(2, 20_001)
+            .mapToObj(
+                line ->
+                    line == 20_000
+                        ? rowFormat.formatted(7, "admin")
+                        : rowFormat.formatted(line, "viewer"))
+            .collect(Collectors.joining("\n", header + "\n", "\n"));
+    String fileName = "rows." + extension;
+    String options = "--key-field=id --prefix=" + prefix + " --from-line=";
+
+    for (int firstLine : List.of(1, 8, 20_000)) {
+      assertThat(importText(fileName, content, options + firstLine).waitForError())
+          .contains("line 20000: key '7' is also that of line 7", "--from-line 20000)");
+    }
+    importText(fileName, content, options + 20_001).waitForOutput();
+    assertThat(readRows(prefix)).hasSize(19_999);
+    assertThat(readRows(prefix).get("7")).contains("viewer");
+
+    importText(fileName, content, options + "1 --duplicate-keys=last").waitForOutput();
+    assertThat(readRows(prefix).get("7")).contains("admin");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {",", ";", "|", "\t"})
+  void keyFieldThatIsTheWholeHeaderIsRefusedUnlessItIsQuoted(String delimiter) throws IOException {
+    String name = "member" + delimiter + "group";
+    String options = "--dry-run --key-field=" + name;
+
+    assertThat(importText("a.csv", name + "\nann" + delimiter + "ops\n", options).waitForError())
+        .contains("is the whole header", "--key-template '{member}/{group}'");
+    assertThat(importText("a.csv", '"' + name + "\"\nann\n", options).waitForOutput())
+        .contains("1 rows");
+  }
+
+  @Test
+  void keyTemplateCombinesFields() throws IOException {
+    String options = "--key-template={member}/in/{group}. --prefix=template/";
+    importText("a.csv", "Sorted by,member\nGroup,member\nops,ann\na/in/b,ann\n", options)
+        .waitForOutput();
+    importText("a.jsonl", "{\"group\":7,\"member\":\"b/c\"}", options).waitForOutput();
+
+    assertThat(readRows("template/"))
+        .containsOnlyKeys("ann/in/ops.", "ann/in/a/in/b.", "b/c/in/7.")
+        .containsEntry("ann/in/ops.", "{\"Group\":\"ops\",\"member\":\"ann\"}");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "a--b,c|overlaps the separator '--'",
+        "a-,b|overlaps the separator '--'",
+        "a,|the key is empty in field 'group'",
+        "a ,b|starts or ends with a space",
+        "a,1.2E+11|was rounded"
+      })
+  void keyTemplateRefusesAnAmbiguousPart(String row, String expectedMessage) throws IOException {
+    String options = "--key-template={member}--{group} --duplicate-keys=last --dry-run";
+    assertThat(importText("a.csv", "member,group\n" + row + "\n", options).waitForError())
+        .contains("line 2: ", expectedMessage);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "boolean, t, true",
+    "boolean, f, false",
+    "boolean, TRUE, true",
+    "timestamp, 2027-01-08 09:30:00.12+00, \"2027-01-08T09:30:00.120Z\"",
+    "timestamp, 2027-01-08 01:30:00+05:30, \"2027-01-07T20:00:00Z\"",
+    "timestamp, 1890-01-01 00:00:00-00:53:28, \"1890-01-01T00:53:28Z\"",
+    "timestamp, 2027-01-08T09:30:00Z, \"2027-01-08T09:30:00Z\"",
+    "timestamp, 2027-01-08 09:30:00, \"2027-01-08T09:30:00\"",
+    "boolean, no, ",
+    "timestamp, infinity, ",
+    "timestamp, 2027-02-30 09:30:00+00, ",
+    "timestamp, 0044-03-15 12:00:00+00 BC, ",
+    "timestamp, 01/02/2027 09:30:00, "
+  })
+  void postgresCellIsConvertedOrRefused(String type, String cell, @Nullable String expectedJson)
+      throws IOException {
+    String prefix = UUID.randomUUID() + "/";
+    CommandRun run =
+        importText(
+            "a.csv",
+            "id,cell\n1," + cell + "\n",
+            "--key-field=id --type=cell=" + type + " --prefix=" + prefix);
+
+    if (expectedJson == null) {
+      assertThat(run.waitForError()).contains("line 2: column 'cell' has '" + cell + "'");
+    } else {
+      run.waitForOutput();
+      assertThat(readRows(prefix)).containsEntry("1", "{\"id\":\"1\",\"cell\":" + expectedJson + "}");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\n", "\r\n", "\r"})
+  void invalidByteInTheFirstLinesIsReportedAtItsLine(String lineBreak) throws IOException {
+    String content = "Fleet\nid,owner\n1,acme\n2,acme\né,acme\n".replace("\n", lineBreak);
+    Path file = Files.writeString(directory.resolve("rows.csv"), content, ISO_8859_1);
+
+    assertThat(
+            CommandRun.start(cluster.getEndpoints(), "import", file, "--key-field=id")
+                .waitForError())
+        .contains("line 5: ", "--encoding", "0 rows saved", "--from-line 1)");
+  }
+
   @Test
   void rowMayExceedTheTitleLookahead() throws IOException {
-    String content = "id,kind,text,note\na,id," + "x".repeat(100_000) + ",y\nb,,,\n";
+    String content = "id,kind,text,note\na,b," + "x".repeat(100_000) + ",y\nb,,,\n";
     importText("a.csv", content, "--key-field=id --prefix=lookahead/").waitForOutput();
     assertThat(readRows("lookahead/")).containsOnlyKeys("a", "b");
   }
@@ -344,6 +466,11 @@ class ImportExportTest {
             "csv", "key,value\r\"a,1\rb\",2\r", "line 2: the quotes of column 1 enclose lines"),
         arguments("csv", "key,value\na, \"1\nb,2\"\n", "line 2: column 2 has a space before"),
         arguments("csv", "key,value\na,1\nb,2,\n", "line 3: the row has 3 cells"),
+        arguments("csv", "key,value\na,1\nb,2\na,1\n", "line 4: key 'a' is also that of line 2"),
+        arguments(
+            "jsonl",
+            "{\"key\":\"a\",\"value\":1}\n{\"key_base64\":\"YQ==\",\"value\":2}",
+            "line 2: key 'a' is also that of line 1"),
         arguments("csv", "key,value\na,1\nvalue,key\n", "line 3: the row repeats the header"),
         arguments("csv", "key,value\na,1,\nb,2,\nc,3\n", "line 2: the row has 3 cells"),
         arguments("csv", "key,value\na,1,\n", "line 2: the row has 3 cells"),
@@ -475,6 +602,7 @@ class ImportExportTest {
             "import",
             file.toString(),
             "--key-field=id",
+            "--duplicate-keys=last",
             "--dry-run");
     boolean _ = Thread.interrupted();
 
@@ -567,25 +695,6 @@ class ImportExportTest {
     ExpectedFailure.assertFails("note", () -> assertThat(rows).isEmpty());
   }
 
-  /** Each file is also a well-formed table whose header is the first line. */
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "id,all\nowner,id\nacme,1\n",
-        "id,all\n\nowner,id\nacme,1\n",
-        "Sorted by,id\nid,owner\n1,acme\n",
-        "Sorted by,id\n,\nid,owner\n1,acme\n",
-        "ID,all\nExported by acme,today\nid,owner\n1,acme\n"
-      })
-  void titleThatIsAWellFormedHeaderSavesNoWrongKey(String content) throws IOException {
-    String prefix = UUID.randomUUID() + "/";
-    importText("rows.csv", content, "--key-field=id --prefix=" + prefix).waitForOutput();
-
-    Map<String, String> rows = readRows(prefix);
-    ExpectedFailure.assertFails(
-        "acme", () -> assertThat(rows.keySet()).noneMatch(key -> key.endsWith("acme")));
-  }
-
   @Test
   void resumeLineIsThatOfTheMalformedRow() throws IOException {
     assertThat(
@@ -665,6 +774,13 @@ class ImportExportTest {
       strings = {
         "import x --from-line=0",
         "import x --type=a=json",
+        "import x.csv --header-line=0",
+        "import x.jsonl --header-line=1",
+        "import x --key-field=a --key-template={a}",
+        "import x --key-template=a",
+        "import x --key-template={a}{b}",
+        "import x --key-template={a}/{b",
+        "import x --key-template={a}/{}",
         "watch --limit=0",
         "put k",
         "delete",

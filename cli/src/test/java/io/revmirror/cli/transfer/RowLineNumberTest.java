@@ -14,6 +14,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A resumed import skips rows by line number, so each number must be that of the text. */
 class RowLineNumberTest {
+  private static final CsvOptions OPTIONS =
+      new CsvOptions(KeyTemplate.ofField("id"), Map.of(), QuoteMode.ENCLOSING, null);
   private static final List<String> CELL_PARTS = List.of("x", " ", "\"\"", "\r\n", "\r", "\n");
 
   @ParameterizedTest
@@ -35,7 +37,7 @@ class RowLineNumberTest {
       }
       RowParser parser =
           new CsvRowParser(
-              createReader(text), "id", Map.of(), QuoteMode.ENCLOSING, 1, _ -> {}, _ -> {});
+              createReader(text), OPTIONS, _ -> {}, _ -> {});
 
       assertThat(readLineNumbers(parser)).as("seed %d", seed).isEqualTo(expectedLines);
     }
@@ -60,10 +62,7 @@ class RowLineNumberTest {
     CsvRowParser parser =
         new CsvRowParser(
             createReader("id,note\r\na,\"" + cell + "\"\r\nb,c\r\n"),
-            "id",
-            Map.of(),
-            QuoteMode.ENCLOSING,
-            1,
+OPTIONS,
             _ -> {},
             _ -> {});
 
