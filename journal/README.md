@@ -112,6 +112,8 @@ the performance targets, which are [under Measurements](#measurements).
 - [etcd-api](etcd-api.md): Serve a subset of etcd's API, with `Txn` as a procedure in the leader's pipeline.
 - [etcd-watches](etcd-watches.md): A restarted node answers only once it has caught up, and watch streams share their bytes within a total bound.
 - [etcd-ranges](etcd-ranges.md): The rows of a large `Range` are encoded in native memory, so the collector does not copy them.
+- [etcd-call-limit](etcd-call-limit.md): Refuse calls beyond the limit of a connection, because a client that queues a write sends it with an outdated timeout.
+- [etcd-tools](etcd-tools.md): Serve health checks, a watch at a compaction and larger range deletions, which the tools of etcd expect.
 - [command-line](command-line.md): A dynamic class archive shortens each command's start.
 - [import-export](import-export.md): Declare types, resume by line number, and refuse ambiguous input.
 - [import-guesses](import-guesses.md): Refuse a second possible header, a repeated key and a key field that is the whole header; key templates are injective.

@@ -40,7 +40,6 @@ import org.jspecify.annotations.Nullable;
 public final class EtcdServer implements AutoCloseable {
   private static final int READER_THREAD_COUNT = 4;
   private static final int WATCH_LOOP_COUNT = 2;
-  private static final int MAX_CALLS_PER_CONNECTION = 1024;
   private static final int MAX_CONNECTION_COUNT = 16_384;
   private static final int CALL_OVERHEAD_BYTES = 2 << 10;
   private static final int MAX_REQUEST_BYTES = Limits.MAX_COMMIT_BYTES;
@@ -74,7 +73,6 @@ public final class EtcdServer implements AutoCloseable {
             .configureServer(builder)
             .directExecutor() // No handler blocks.
             .maxInboundMessageSize(MAX_REQUEST_BYTES)
-            .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
             .keepAliveTime(1, MINUTES)
             .permitKeepAliveTime(1, SECONDS)
             .permitKeepAliveWithoutCalls(true)
@@ -94,6 +92,7 @@ public final class EtcdServer implements AutoCloseable {
                     new ClusterService(store, revisions, responder, urlScheme, this::getPort)))
             .addService(
                 RequestMarshaller.wrapService(new MaintenanceService(store, revisions, responder)))
+            .addService(RequestMarshaller.wrapService(new HealthService()))
             .build();
   }
 

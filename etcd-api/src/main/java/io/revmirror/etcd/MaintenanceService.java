@@ -14,6 +14,7 @@ import io.revmirror.protocol.admin.NodeRole;
 import io.revmirror.protocol.admin.NodeStatus;
 import io.revmirror.protocol.admin.ReplicaStatus;
 import io.revmirror.server.service.StoreService;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Reports the status of this node, and the empty alarm list that etcd's health check asks for. */
@@ -72,7 +73,24 @@ final class MaintenanceService extends MaintenanceGrpc.MaintenanceImplBase {
         .setRaftIndex(replica.appliedIndex())
         .setRaftAppliedIndex(replica.appliedIndex())
         .setIsLearner(status.role() == NodeRole.LEARNER)
-        .addAllErrors(status.detail().isEmpty() ? List.of() : List.of(status.detail()))
+        .addAllErrors(listErrors(status))
         .build();
+  }
+
+  /** As in etcd, a missing leader and alarms. Clients take any entry for an unhealthy member. */
+  private static List<String> listErrors(NodeStatus status) {
+    List<String> errors = new ArrayList<>();
+    if (status.topology().leaderId() == 0) {
+      errors.add(EtcdErrors.NO_LEADER.getDescription());
+    }
+    if (status.writesRestricted()) {
+      errors.add(formatAlarm(status.nodeId(), "NOSPACE"));
+    }
+    status.replica().divergentNodeIds().forEach(id -> errors.add(formatAlarm(id, "CORRUPT")));
+    return errors;
+  }
+
+  private static String formatAlarm(int nodeId, String type) {
+    return "memberID:" + nodeId + " alarm:" + type + " ";
   }
 }

@@ -4,11 +4,17 @@ import static io.revmirror.etcd.EtcdConnection.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.StatusRuntimeException;
+import io.revmirror.client.admin.AdminClient;
 import io.revmirror.etcd.api.CompactionRequest;
 import io.revmirror.etcd.api.DeleteRangeRequest;
 import io.revmirror.etcd.api.Event;
+import io.revmirror.etcd.api.HealthCheckRequest;
+import io.revmirror.etcd.api.HealthGrpc;
 import io.revmirror.etcd.api.KVGrpc;
+import io.revmirror.etcd.api.MaintenanceGrpc;
+import io.revmirror.etcd.api.MemberStatusRequest;
 import io.revmirror.etcd.api.RangeRequest;
+import io.revmirror.etcd.api.TxnRequest;
 import io.revmirror.etcd.api.WatchCancelRequest;
 import io.revmirror.etcd.api.WatchCreateRequest;
 import io.revmirror.etcd.api.WatchRequest;
@@ -16,6 +22,7 @@ import io.revmirror.etcd.api.WatchResponse;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +31,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -75,6 +83,9 @@ class EtcdDifferentialTest {
       }
       assertThat(revision).isGreaterThan(REQUEST_COUNT / 4);
       assertThat(eventCount).isGreaterThan(REQUEST_COUNT / 4);
+      compareHealth();
+      compareLargeDeletion();
+      compareWatchersAtCompaction(cluster);
     } finally {
       process.destroyForcibly().waitFor();
     }
@@ -95,6 +106,63 @@ class EtcdDifferentialTest {
     createWatcher(firstRevision);
   }
 
+  private void compareHealth() {
+    for (String service : List.of("", "etcdserverpb.KV")) {
+      HealthCheckRequest request = HealthCheckRequest.newBuilder().setService(service).build();
+      compareOutcomes(
+          request, each -> HealthGrpc.newBlockingStub(each.getChannel()).check(request));
+      compareOutcomes(
+          request, each -> HealthGrpc.newBlockingStub(each.getChannel()).watch(request).next());
+    }
+    compareOutcomes(
+        "Status",
+        each ->
+            MaintenanceGrpc.newBlockingStub(each.getChannel())
+                .status(MemberStatusRequest.getDefaultInstance())
+                .getErrorsList());
+  }
+
+  /** Deletes rows like those that {@code etcdctl check perf} leaves. */
+  private void compareLargeDeletion() {
+    for (int firstIndex = 0; firstIndex < 9000; firstIndex += 100) {
+      TxnRequest.Builder puts = TxnRequest.newBuilder();
+      for (int index = firstIndex; index < firstIndex + 100; index++) {
+        puts.addSuccessBuilder()
+            .getRequestPutBuilder()
+            .setKey(toBytes("perf/%0272d".formatted(index)))
+            .setValue(toBytes("v".repeat(1024)));
+      }
+      compareCall(puts.build(), KVGrpc.KVBlockingStub::txn);
+    }
+    compareCall(
+        DeleteRangeRequest.newBuilder()
+            .setKey(toBytes("perf/"))
+            .setRangeEnd(toBytes("perf0"))
+            .build(),
+        KVGrpc.KVBlockingStub::deleteRange);
+  }
+
+  /** Revmirror's own compaction must leave watchers what that of etcd does. */
+  private void compareWatchersAtCompaction(EtcdCluster cluster) throws InterruptedException {
+    compareCall(RandomRequests.createPutOfAllKeys(), KVGrpc.KVBlockingStub::txn);
+    etcd.getKv().compact(CompactionRequest.newBuilder().setRevision(revision).build());
+    try (AdminClient admin = AdminClient.create(cluster.getStore().getEndpoints(), null)) {
+      admin.compact(Duration.ofMinutes(1)).join();
+    }
+    for (long startRevision : List.of(revision - 1, revision)) {
+      createWatcher(
+          WatchCreateRequest.newBuilder().setKey(toBytes("\0")).setRangeEnd(toBytes("\0")),
+          startRevision);
+    }
+    compareWatchers();
+  }
+
+  private void compareOutcomes(Object request, Function<EtcdConnection, ?> call) {
+    assertThat(describeOutcome(() -> call.apply(revmirror)))
+        .as("seed %d, revision %d, request %s", SEED, revision, request)
+        .isEqualTo(describeOutcome(() -> call.apply(etcd)));
+  }
+
   private void compareCompaction(long compactRevision) {
     compareCall(
         CompactionRequest.newBuilder().setRevision(compactRevision).build(),
@@ -111,9 +179,7 @@ class EtcdDifferentialTest {
   }
 
   private <Q> void compareCall(Q request, BiFunction<KVGrpc.KVBlockingStub, Q, ?> method) {
-    assertThat(describeOutcome(() -> method.apply(revmirror.getKv(), request)))
-        .as("seed %d, revision %d, request %s", SEED, revision, request)
-        .isEqualTo(describeOutcome(() -> method.apply(etcd.getKv(), request)));
+    compareOutcomes(request, each -> method.apply(each.getKv(), request));
     revision =
         etcd.getKv()
             .range(RangeRequest.newBuilder().setKey(toBytes("any")).setSerializable(true).build())
@@ -122,8 +188,11 @@ class EtcdDifferentialTest {
   }
 
   private void createWatcher(long startRevision) {
-    WatchCreateRequest.Builder watcher =
-        requests.createWatcher().setStartRevision(startRevision).setWatchId(++lastWatchId);
+    createWatcher(requests.createWatcher(), startRevision);
+  }
+
+  private void createWatcher(WatchCreateRequest.Builder watcher, long startRevision) {
+    watcher.setStartRevision(startRevision).setWatchId(++lastWatchId);
     openWatcherCount++;
     etcd.createWatcher(watcher);
     revmirror.createWatcher(watcher);

@@ -1,6 +1,7 @@
 package io.revmirror.etcd;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -9,6 +10,7 @@ import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersEncoder;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Flags;
 import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.revmirror.protocol.Endpoint;
@@ -17,6 +19,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -45,21 +48,8 @@ class EtcdEndedStreamTest {
           .getMemoryBudget()
           .addBytes(Long.MAX_VALUE, 256 << 20);
       socket.setSoTimeout(TIMEOUT_MILLIS);
-      ByteBuf headers = Unpooled.buffer();
-      new DefaultHttp2HeadersEncoder()
-          .encodeHeaders(
-              STREAM_ID,
-              new DefaultHttp2Headers()
-                  .method("POST")
-                  .scheme("http")
-                  .authority("localhost")
-                  .path("/etcdserverpb." + method)
-                  .add("content-type", "application/grpc")
-                  .add("te", "trailers"),
-              headers);
-      socket.getOutputStream().write(ByteBufUtil.getBytes(Http2CodecUtil.connectionPrefaceBuf()));
-      writeFrame(socket, Http2FrameTypes.SETTINGS, 0, Unpooled.EMPTY_BUFFER);
-      writeFrame(socket, Http2FrameTypes.HEADERS, STREAM_ID, headers);
+      writePreface(socket);
+      writeHeaders(socket, STREAM_ID, method);
       writeFrame(
           socket,
           Http2FrameTypes.DATA,
@@ -79,6 +69,47 @@ class EtcdEndedStreamTest {
       assertThat(reset.type()).isEqualTo(Http2FrameTypes.RST_STREAM);
       assertThat(reset.payload().readUnsignedInt()).isEqualTo(Http2Error.NO_ERROR.code());
     }
+  }
+
+  @Test
+  void clientThatOpensStreamsWithoutReadingIsDisconnected(@TempDir Path directory)
+      throws IOException {
+    try (EtcdCluster cluster = new EtcdCluster(directory, 1);
+        Socket socket =
+            new Socket(
+                InetAddress.ofLiteral("127.0.0.1"), Endpoint.parse(cluster.getAddress(1)).port())) {
+      writePreface(socket);
+
+      assertThatIOException()
+          .isThrownBy(
+              () -> {
+                for (int streamId = 1; streamId < 2_000_000; streamId += 2) {
+                  writeHeaders(socket, streamId, "KV/Put");
+                }
+              });
+    }
+  }
+
+  private static void writePreface(Socket socket) throws IOException {
+    socket.getOutputStream().write(ByteBufUtil.getBytes(Http2CodecUtil.connectionPrefaceBuf()));
+    writeFrame(socket, Http2FrameTypes.SETTINGS, 0, Unpooled.EMPTY_BUFFER);
+  }
+
+  private static void writeHeaders(Socket socket, int streamId, String method)
+      throws IOException, Http2Exception {
+    ByteBuf headers = Unpooled.buffer();
+    new DefaultHttp2HeadersEncoder()
+        .encodeHeaders(
+            streamId,
+            new DefaultHttp2Headers()
+                .method("POST")
+                .scheme("http")
+                .authority("localhost")
+                .path("/etcdserverpb." + method)
+                .add("content-type", "application/grpc")
+                .add("te", "trailers"),
+            headers);
+    writeFrame(socket, Http2FrameTypes.HEADERS, streamId, headers);
   }
 
   private static void writeFrame(Socket socket, byte type, int streamId, ByteBuf payload)

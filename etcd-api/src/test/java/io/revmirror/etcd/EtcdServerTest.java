@@ -8,8 +8,10 @@ import static org.awaitility.Awaitility.await;
 
 import io.grpc.StatusException;
 import io.grpc.stub.BlockingClientCall;
+import io.revmirror.client.BulkWriter;
 import io.revmirror.client.CommitResult;
 import io.revmirror.client.Mirror;
+import io.revmirror.client.ReadResult;
 import io.revmirror.client.Table;
 import io.revmirror.client.View;
 import io.revmirror.client.admin.AdminClient;
@@ -18,6 +20,12 @@ import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.Limits;
 import io.revmirror.etcd.api.CompactionRequest;
+import io.revmirror.etcd.api.DeleteRangeRequest;
+import io.revmirror.etcd.api.HealthCheckRequest;
+import io.revmirror.etcd.api.HealthCheckResponse;
+import io.revmirror.etcd.api.HealthGrpc;
+import io.revmirror.etcd.api.MaintenanceGrpc;
+import io.revmirror.etcd.api.MemberStatusRequest;
 import io.revmirror.etcd.api.PutRequest;
 import io.revmirror.etcd.api.RangeRequest;
 import io.revmirror.etcd.api.RangeResponse;
@@ -215,17 +223,70 @@ class EtcdServerTest {
   }
 
   @Test
-  void watcherIsCanceledAfterANativeCompaction() throws InterruptedException {
-    long revision = etcd.putRow("key", "");
+  void nativeCompactionKeepsOnlyItsOwnRevisionForWatchers() throws InterruptedException {
+    etcd.putRow("key", "");
+    long revision = mirror.delete(Table.ofStrings(""), "key").revision();
     try (AdminClient admin = AdminClient.create(cluster.getStore().getEndpoints(), null)) {
       admin.compact(Duration.ofMinutes(1)).join();
     }
-    etcd.createWatcher(
-        WatchCreateRequest.newBuilder().setKey(toBytes("key")).setStartRevision(revision));
+    WatchCreateRequest.Builder request = WatchCreateRequest.newBuilder().setKey(toBytes("key"));
+
+    etcd.createWatcher(request.setStartRevision(revision - 1));
     assertThat(etcd.takeWatchResponse().getCreated()).isTrue();
     assertThat(etcd.takeWatchResponse())
-        .matches(
-            response -> response.getCanceled() && response.getCompactRevision() == revision + 1);
+        .matches(response -> response.getCanceled() && response.getCompactRevision() == revision);
+
+    etcd.createWatcher(request.setStartRevision(revision));
+    assertThat(etcd.takeWatchResponse().getCreated()).isTrue();
+    assertThat(etcd.takeWatchResponse().getEventsList())
+        .map(event -> event.getType() + " " + event.getKv().getModRevision())
+        .containsExactly("DELETE " + revision);
+  }
+
+  @Test
+  void callBeyondTheLimitOfAConnectionIsRefusedInsteadOfQueued() throws Exception {
+    List<BlockingClientCall<?, HealthCheckResponse>> calls = new ArrayList<>();
+    for (int callCount = 1; callCount < 1024; callCount++) { // The connection has a watch stream.
+      calls.add(
+          HealthGrpc.newBlockingV2Stub(etcd.getChannel())
+              .watch(HealthCheckRequest.getDefaultInstance()));
+    }
+    for (BlockingClientCall<?, HealthCheckResponse> call : calls) {
+      assertThat(call.read(1, MINUTES)).isNotNull();
+    }
+
+    assertThatThrownBy(() -> etcd.putRow("key", "refused"))
+        .hasMessage("RESOURCE_EXHAUSTED: etcdserver: too many requests");
+
+    calls.getFirst().cancel("the test needs a free stream", null);
+    assertThat(etcd.putRow("key", "saved")).isEqualTo(2);
+  }
+
+  @Test
+  void onlyALoneDeleteRangeMayExceedTheCommitLimit() {
+    int rowCount = 3000;
+    try (BulkWriter writer = mirror.openBulkWriter()) {
+      for (int index = 0; index < rowCount; index++) {
+        writer.put(Keys.fromString("a".repeat(2000) + index), new byte[0]);
+        writer.put(Keys.fromString("b".repeat(1000) + index), new byte[0]);
+      }
+    }
+    DeleteRangeRequest.Builder deletion = DeleteRangeRequest.newBuilder().setKey(toBytes("a"));
+    TxnRequest.Builder deletionAndPut = TxnRequest.newBuilder();
+    deletionAndPut.addSuccessBuilder().setRequestDeleteRange(deletion.setRangeEnd(toBytes("b")));
+    deletionAndPut.addSuccessBuilder().getRequestPutBuilder().setKey(toBytes("c"));
+    long revision = mirror.readFresh(View::getRevision).value();
+
+    assertThatThrownBy(() -> etcd.getKv().txn(deletionAndPut.build()))
+        .hasMessageContaining("request is too large");
+    assertThatThrownBy(() -> etcd.getKv().deleteRange(deletion.setRangeEnd(toBytes("c")).build()))
+        .hasMessageContaining("request is too large");
+    assertThat(etcd.getKv().deleteRange(deletion.setRangeEnd(toBytes("b")).build()).getDeleted())
+        .isEqualTo(rowCount);
+
+    assertThat(mirror.readFresh(view -> view.count(Table.RAW.selectAll())))
+        .returns((long) rowCount, ReadResult::value)
+        .returns(revision + 1, ReadResult::revision);
   }
 
   @Test
@@ -253,5 +314,10 @@ class EtcdServerTest {
                 .getValue()
                 .toStringUtf8())
         .isEqualTo("saved");
+    assertThat(
+            MaintenanceGrpc.newBlockingStub(etcd.getChannel())
+                .status(MemberStatusRequest.getDefaultInstance())
+                .getErrorsList())
+        .containsExactly("etcdserver: no leader");
   }
 }

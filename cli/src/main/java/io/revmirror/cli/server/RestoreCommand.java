@@ -26,11 +26,13 @@ import io.revmirror.server.NodeConfig;
 import io.revmirror.server.RestoredClusterId;
 import io.revmirror.server.StoreNode;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.security.cert.CertificateException;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
 import java.util.regex.Matcher;
@@ -49,6 +51,9 @@ import picocli.CommandLine.Parameters;
     })
 public final class RestoreCommand extends NodeCommand {
   private static final int MAX_DELETE_ATTEMPTS = 5;
+
+  /** The header of metadata page 0 of etcd's database, and its magic number. */
+  private static final String BBOLT_HEADER = "00000000000000000400000000000000" + "edda0ced";
 
   record Result(
       UUID clusterId,
@@ -88,6 +93,7 @@ public final class RestoreCommand extends NodeCommand {
       return;
     }
     stateOptions.requireUnset();
+    requireNoEtcdSnapshot();
     Path directory = requireNonNull(backupPath.toAbsolutePath().getParent());
     Matcher name = BackupDirectory.DATA_FILE_NAME.matcher(String.valueOf(backupPath.getFileName()));
     if (name.matches()
@@ -134,6 +140,22 @@ public final class RestoreCommand extends NodeCommand {
               .formatted(backupPath, manifest.revision()));
     }
     return true;
+  }
+
+  private void requireNoEtcdSnapshot() throws IOException {
+    if (!Files.isRegularFile(backupPath) || !Files.isReadable(backupPath)) {
+      return; // A catalog beside it may substitute for the file.
+    }
+    try (InputStream input = Files.newInputStream(backupPath)) {
+      if (HexFormat.of()
+          .formatHex(input.readNBytes(BBOLT_HEADER.length() / 2))
+          .equals(BBOLT_HEADER)) {
+        throw new CommandException(
+            ErrorCode.INVALID_REQUEST,
+            "%s is an etcd snapshot, not a Revmirror backup; restore it into etcd, and copy its keys to a Revmirror node's etcd port with `etcdctl make-mirror`"
+                .formatted(backupPath));
+      }
+    }
   }
 
   private static SnapshotManifest readManifest(Disk disk, Path backupFile) throws IOException {

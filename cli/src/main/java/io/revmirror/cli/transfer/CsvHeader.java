@@ -86,8 +86,7 @@ record CsvHeader(List<String> names, char delimiter, boolean isPadded, QuoteMode
       if (names.size() > 1) {
         throw new IllegalArgumentException(
             "the key field '%s' is the whole header, which also reads as the columns %s; combine columns with --key-template '{%s}', or quote the header if it is one name"
-                .formatted(
-                    header.listNamedColumns().getFirst(), names, String.join("}/{", names)));
+                .formatted(header.listNamedColumns().getFirst(), names, String.join("}/{", names)));
       }
     }
   }

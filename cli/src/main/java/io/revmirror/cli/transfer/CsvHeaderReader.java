@@ -144,7 +144,9 @@ final class CsvHeaderReader {
         continue;
       }
       text.append((char) character);
-      if (character == '"' && options.quoteMode() != QuoteMode.LITERAL && (isQuoted || mayOpenQuote)) {
+      if (character == '"'
+          && options.quoteMode() != QuoteMode.LITERAL
+          && (isQuoted || mayOpenQuote)) {
         isQuoted = !isQuoted;
         mayOpenQuote = true; // A doubled quote closes and reopens the cell.
       } else if (character != ' ') {

@@ -6,9 +6,9 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import io.revmirror.cli.command.Json;
 import java.io.IOException;
 import java.io.StringWriter;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.ArrayList;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -43,10 +43,7 @@ final class CsvMapping {
   /**
    * {@code rowScanner} passes the cells of each row to its argument, if it can read the file again.
    */
-  CsvMapping(
-      CsvHeader header,
-      CsvOptions options,
-      Consumer<Consumer<List<String>>> rowScanner) {
+  CsvMapping(CsvHeader header, CsvOptions options, Consumer<Consumer<List<String>>> rowScanner) {
     this.header = header;
     keyTemplate = options.keyTemplate();
     keyColumns = options.listKeyColumns().stream().mapToInt(header::requireColumn).toArray();

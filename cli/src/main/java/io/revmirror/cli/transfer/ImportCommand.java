@@ -125,7 +125,8 @@ final class ImportCommand extends Subcommand {
       throw new UsageException("--from-line must be positive: " + firstLine);
     }
     if (headerLine != null && (headerLine < 1 || !isCsv())) {
-      throw new UsageException("--header-line needs a CSV file and must be positive: " + headerLine);
+      throw new UsageException(
+          "--header-line needs a CSV file and must be positive: " + headerLine);
     }
     keyTemplate = createKeyTemplate();
     if (!typesByName.isEmpty() && (keyTemplate == null || !isCsv())) {
@@ -281,8 +282,7 @@ final class ImportCommand extends Subcommand {
     try (RowLengthLimit limit = new RowLengthLimit(decodeText(Files.newInputStream(file)))) {
       BufferedReader reader = new BufferedReader(limit);
       skipByteOrderMark(reader);
-      CsvRowParser parser =
-          new CsvRowParser(reader, createCsvOptions(), _ -> {}, _ -> {});
+      CsvRowParser parser = new CsvRowParser(reader, createCsvOptions(), _ -> {}, _ -> {});
       while (parser.nextRow()) {
         limit.startRow();
         action.accept(parser.getCells());

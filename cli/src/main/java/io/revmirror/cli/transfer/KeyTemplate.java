@@ -19,7 +19,8 @@ record KeyTemplate(List<String> fieldNames, List<String> literals) {
   }
 
   static KeyTemplate parseTemplate(String text) {
-    List<String> fieldNames = PLACEHOLDER.matcher(text).results().map(match -> match.group(1)).toList();
+    List<String> fieldNames =
+        PLACEHOLDER.matcher(text).results().map(match -> match.group(1)).toList();
     List<String> literals = List.of(PLACEHOLDER.split(text, -1));
     if (fieldNames.isEmpty() || String.join("", literals).matches("(?s).*[{}].*")) {
       throw new UsageException(

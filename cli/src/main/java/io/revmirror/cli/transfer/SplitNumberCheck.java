@@ -24,8 +24,8 @@ final class SplitNumberCheck {
       candidateColumns.set(0, namedWidth - 1);
       // Keys are often small or zero-padded numbers.
       for (int keyColumn : keyColumns) {
- candidateColumns.clear(Math.max(0, keyColumn - 1), keyColumn + 1);
-}
+        candidateColumns.clear(Math.max(0, keyColumn - 1), keyColumn + 1);
+      }
     }
   }
 

@@ -11,6 +11,8 @@ import io.revmirror.cli.EtcdCalls;
 import io.revmirror.client.RejectedException;
 import io.revmirror.client.StoreClient;
 import io.revmirror.engine.model.Keys;
+import io.revmirror.etcd.api.MaintenanceGrpc;
+import io.revmirror.etcd.api.MemberStatusRequest;
 import io.revmirror.etcd.api.PutRequest;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.server.StoreNode;
@@ -20,6 +22,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -153,9 +156,17 @@ class QuotaTest {
     return CommandRun.start(cluster.getEndpoints(), arguments).waitForOutput();
   }
 
-  private static void assertEtcdPutIsRefused(StoreNode node) {
+  private static void assertEtcdPutIsRefused(StoreNode node) throws IOException {
     PutRequest request = PutRequest.newBuilder().setKey(ByteString.copyFromUtf8("new")).build();
     assertThatThrownBy(() -> EtcdCalls.callNode(node, stub -> stub.put(request)))
         .hasMessage("RESOURCE_EXHAUSTED: etcdserver: mvcc: database space exceeded");
+    List<String> errors =
+        EtcdCalls.callNode(
+            node,
+            stub ->
+                MaintenanceGrpc.newBlockingStub(stub.getChannel())
+                    .status(MemberStatusRequest.getDefaultInstance())
+                    .getErrorsList());
+    assertThat(errors).singleElement().asString().matches("memberID:\\d alarm:NOSPACE ");
   }
 }

@@ -153,7 +153,7 @@ class ImportExportTest {
       RowParser parser =
           new CsvRowParser(
               new BufferedReader(Reader.of(content)),
-new CsvOptions(KeyTemplate.ofField("id"), Map.of(), QuoteMode.ENCLOSING, null),
+              new CsvOptions(KeyTemplate.ofField("id"), Map.of(), QuoteMode.ENCLOSING, null),
               _ -> {},
               _ -> {});
       assertThat(parser.nextRow()).as(content).isTrue();
@@ -226,7 +226,8 @@ new CsvOptions(KeyTemplate.ofField("id"), Map.of(), QuoteMode.ENCLOSING, null),
       })
   void headerLineLetsADataCellEqualTheKeyColumnName(String content) throws IOException {
     String prefix = UUID.randomUUID() + "/";
-    importText("a.csv", content, "--key-field=id --header-line=1 --prefix=" + prefix).waitForOutput();
+    importText("a.csv", content, "--key-field=id --header-line=1 --prefix=" + prefix)
+        .waitForOutput();
     assertThat(readRows(prefix)).hasSize(2);
   }
 
@@ -357,7 +358,8 @@ new CsvOptions(KeyTemplate.ofField("id"), Map.of(), QuoteMode.ENCLOSING, null),
       assertThat(run.waitForError()).contains("line 2: column 'cell' has '" + cell + "'");
     } else {
       run.waitForOutput();
-      assertThat(readRows(prefix)).containsEntry("1", "{\"id\":\"1\",\"cell\":" + expectedJson + "}");
+      assertThat(readRows(prefix))
+          .containsEntry("1", "{\"id\":\"1\",\"cell\":" + expectedJson + "}");
     }
   }
 

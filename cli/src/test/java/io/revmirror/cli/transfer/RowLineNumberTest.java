@@ -35,9 +35,7 @@ class RowLineNumberTest {
             .forEach(index -> text.append(CELL_PARTS.get(index)));
         text.append('"').append(List.of("", " ", delimiter).get(row % 3)).append(lineBreak);
       }
-      RowParser parser =
-          new CsvRowParser(
-              createReader(text), OPTIONS, _ -> {}, _ -> {});
+      RowParser parser = new CsvRowParser(createReader(text), OPTIONS, _ -> {}, _ -> {});
 
       assertThat(readLineNumbers(parser)).as("seed %d", seed).isEqualTo(expectedLines);
     }
@@ -61,10 +59,7 @@ class RowLineNumberTest {
     String cell = prefix + "\r\nx".repeat(100_000);
     CsvRowParser parser =
         new CsvRowParser(
-            createReader("id,note\r\na,\"" + cell + "\"\r\nb,c\r\n"),
-OPTIONS,
-            _ -> {},
-            _ -> {});
+            createReader("id,note\r\na,\"" + cell + "\"\r\nb,c\r\n"), OPTIONS, _ -> {}, _ -> {});
 
     assertThat(parser.nextRow()).isTrue();
     assertThat(parser.getCells()).containsExactly("a", cell);

@@ -12,8 +12,13 @@ import io.netty.handler.codec.http2.Http2Stream;
 /**
  * Sends {@code RST_STREAM(NO_ERROR)} after the trailers of a call whose request has not ended.
  * grpc-java would retain the stream until the client closes it, and no budget counts an ended call.
+ *
+ * <p>A stream also remains until its trailers are written. So it closes the connection of a client
+ * that keeps opening streams without reading their refusals.
  */
 public final class EndedStreamCloser extends ServerTransportFilter {
+  private static final int MAX_UNREAD_STREAM_COUNT = 4 * Http2Transport.MAX_CALLS_PER_CONNECTION;
+
   private final Http2Transport transport;
 
   public EndedStreamCloser(Http2Transport transport) {
@@ -30,6 +35,14 @@ public final class EndedStreamCloser extends ServerTransportFilter {
           .connection()
           .addListener(
               new Http2ConnectionAdapter() {
+                @Override
+                public void onStreamActive(Http2Stream stream) {
+                  if (handler.connection().numActiveStreams() > MAX_UNREAD_STREAM_COUNT
+                      && !channel.isWritable()) {
+                    var _ = context.close(); // Unlike that of the channel, it awaits no stream.
+                  }
+                }
+
                 @Override
                 public void onStreamHalfClosed(Http2Stream stream) {
                   if (stream.state() == Http2Stream.State.HALF_CLOSED_LOCAL) {

@@ -19,6 +19,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -35,6 +36,12 @@ import org.slf4j.LoggerFactory;
  * it as the last interceptor, which runs first, on a server with a direct executor.
  */
 public final class Http2Transport implements ServerInterceptor, AutoCloseable {
+  /**
+   * Not advertised in the HTTP/2 settings. A client would queue further calls, and then send each
+   * with the timeout that it had before that wait, so a write could be applied after its deadline.
+   */
+  static final int MAX_CALLS_PER_CONNECTION = 1024;
+
   private static final int MAX_THREAD_COUNT = 8;
 
   private static final org.slf4j.Logger LOGGER = LoggerFactory.getLogger(Http2Transport.class);
@@ -86,6 +93,10 @@ public final class Http2Transport implements ServerInterceptor, AutoCloseable {
     if (channel == null) {
       return CallerInterceptor.refuseCall(
           call, Status.UNAVAILABLE.withDescription("the connection has closed"));
+    }
+    if (channel.pipeline().get(Http2ConnectionHandler.class).connection().numActiveStreams()
+        > MAX_CALLS_PER_CONNECTION) {
+      return CallerInterceptor.refuseCall(call, EtcdErrors.TOO_MANY_REQUESTS);
     }
     return Contexts.interceptCall(
         Context.current().withValue(Http2Call.CONTEXT_KEY, new Http2Call(call, channel)),

@@ -83,6 +83,15 @@ final class TxnExecutor {
 
   EncodedTxnResponse.Builder executeTransaction(TxnRequest request) {
     chooseBranches(request);
+    List<RequestOp> operations = getBranch(request, branchChoices.getFirst());
+    if (operations.size() == 1 && operations.getFirst().hasRequestDeleteRange()) {
+      DeleteRangeRequest deletion = operations.getFirst().getRequestDeleteRange();
+      if (!deletion.getRangeEnd().isEmpty()) {
+        requireNonNull(draft)
+            .raiseLimitForRangeDeletion(
+                rows.countRows(EtcdMessages.toKeyRange(deletion.getKey(), deletion.getRangeEnd())));
+      }
+    }
     return executeBranch(request);
   }
 

@@ -19,6 +19,7 @@ import io.revmirror.etcd.call.Http2Call;
 import io.revmirror.protocol.Failure;
 import io.revmirror.server.service.RowGate;
 import io.revmirror.server.service.StoreService;
+import io.revmirror.server.stream.ChangeFeed;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -276,11 +277,7 @@ final class WatchStream implements StreamObserver<WatchRequest> {
     watchersById.put(watchId, watcher);
     sender.sendResponse(WatchResponse.newBuilder().setWatchId(watchId).setCreated(true), revision);
 
-    long oldestRevision = store.getFeed().getOldestRevision();
-    long compactRevision =
-        Math.max(
-            context.revisions().getCompactRevision(),
-            oldestRevision == Engine.INITIAL_REVISION ? oldestRevision : oldestRevision + 1);
+    long compactRevision = Math.max(context.revisions().getCompactRevision(), findOldestStart());
     if (startRevision < compactRevision) {
       cancelWatcher(watchId, compactRevision);
     } else if (startRevision > Math.min(revision, synced.getRevision())) {
@@ -288,6 +285,20 @@ final class WatchStream implements StreamObserver<WatchRequest> {
     } else {
       unsynced.addWatcher(watcher);
     }
+  }
+
+  /**
+   * As in etcd, a watcher may start at the revision of a compaction. A native one drops that commit
+   * too, so this holds only while its batch remains: its deletes cannot be derived from the rows.
+   */
+  private long findOldestStart() {
+    ChangeFeed feed = store.getFeed();
+    long oldestRevision = feed.getOldestRevision();
+    return oldestRevision == Engine.INITIAL_REVISION
+            || oldestRevision > feed.getStoredRevision()
+            || feed.findRecentBatch(oldestRevision - 1) != null
+        ? oldestRevision
+        : oldestRevision + 1;
   }
 
   private @Nullable String findRefusal(WatchCreateRequest request) {

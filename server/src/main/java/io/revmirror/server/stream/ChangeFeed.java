@@ -215,7 +215,8 @@ public final class ChangeFeed implements History {
     holds.renewHold(revision);
   }
 
-  @Nullable ChangeBatch findRecentBatch(long afterRevision) {
+  /** Returns the batch after {@code afterRevision} if it is in memory, even if it is compacted. */
+  public @Nullable ChangeBatch findRecentBatch(long afterRevision) {
     return recentBatches.findBatchAfter(afterRevision);
   }
 

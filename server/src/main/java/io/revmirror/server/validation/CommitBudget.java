@@ -25,6 +25,10 @@ final class CommitBudget {
     maxCommitBytes = Limits.MAX_COMMIT_BYTES;
   }
 
+  void multiplyLimit(int factor) {
+    maxCommitBytes = Math.min(factor * maxCommitBytes, Limits.MAX_COMMIT_BYTES);
+  }
+
   void chargeChange(int payloadBytes) {
     writtenBytes += CHANGE_OVERHEAD_BYTES + payloadBytes;
     requireRoom(0);

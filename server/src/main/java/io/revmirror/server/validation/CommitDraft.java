@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * scan's visitor must not write.
  */
 public final class CommitDraft implements RowReader {
+  private static final int MAX_LARGE_DELETION_ROWS = 32_768;
+  private static final int LARGE_DELETION_FACTOR = 4;
+
   private final IndexDeriver deriver;
   private final CommitBudget budget;
   private final CostMeter meter;
@@ -86,6 +89,17 @@ public final class CommitDraft implements RowReader {
   /** Rejects the commit at once if it has no room for {@code changeCount} more changes. */
   public void requireRoom(long changeCount) {
     budget.requireRoom(changeCount);
+  }
+
+  /**
+   * Raises the size limit of a commit that only deletes a range of {@code rowCount} rows. The time
+   * to apply it depends on its rows more than on their keys, so it may have longer keys than the
+   * limit admits, but no more rows.
+   */
+  public void raiseLimitForRangeDeletion(long rowCount) {
+    if (rowCount <= MAX_LARGE_DELETION_ROWS) {
+      budget.multiplyLimit(LARGE_DELETION_FACTOR);
+    }
   }
 
   public void putRow(byte[] key, byte[] value) {
