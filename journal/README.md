@@ -100,6 +100,8 @@ the performance targets, which are [under Measurements](#measurements).
 - [tools-module](tools-module.md): The admin client, backups and reverts are a second jar with the same packages.
 - [client-design](client-design.md): Connect to every node, resolve an interrupted attempt instead of resending it, and run one state machine for all calls.
 - [client-identity](client-identity.md): Trust the cluster of most endpoints, and a new leader only once it has the revisions that the process has seen.
+- [one-history](one-history.md): Identify a history by its leaders' random epochs, and refuse a store that contradicts what the process has received.
+- [host-addresses](host-addresses.md): Reach nodes at new addresses past the JVM's name cache, and at new endpoints without bypassing a proxy.
 - [client-hosts](client-hosts.md): After an error such as an exhausted heap, replace threads and sockets but keep an intact copy.
 - [client-boundary](client-boundary.md): The API package reaches its implementation through a service provider, which removes a package cycle.
 - [client-packaging](client-packaging.md): Publish jars with relocated dependencies, built in separate modules.
@@ -234,7 +236,6 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-get-changes-shares-arrays](bug-get-changes-shares-arrays.md): Repeated calls of `CommitEvent.getChanges` returned the same byte arrays.
 - [bug-guard-matches-abandoned-write](bug-guard-matches-abandoned-write.md): After a `vouch`, a guard on a lost commit's mod revision matched an abandoned write of the same key and revision.
 - [bug-guard-on-revision-zero](bug-guard-on-revision-zero.md): `requireModRevision(key, 0)` passes for an absent row, which is intended.
-- [bug-half-open-link-bypasses-vouch-fence](bug-half-open-link-bypasses-vouch-fence.md): A mirror that had read a commit which a `vouch` lost continued on the kept history, if one of its connections was half-open.
 - [bug-health-checks-ignore-stalled-disk](bug-health-checks-ignore-stalled-disk.md): `safe-to-stop` and `ready` counted a follower whose disk synced nothing, and the approved stop ended all commits.
 - [bug-held-history-counts-against-quota](bug-held-history-counts-against-quota.md): History that a slow reader held counted against the disk quota, so writes were refused early
 - [bug-held-log-exceeds-disk-bound](bug-held-log-exceeds-disk-bound.md): A data directory exceeded its documented bound for seconds while a slow reader held the log.
@@ -268,17 +269,14 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-list-indexes-not-validated](bug-list-indexes-not-validated.md): A transaction that listed the indexes, or caught a query's failure, committed although the indexes had changed.
 - [bug-listed-indexes-share-arrays](bug-listed-indexes-share-arrays.md): `listIndexes()` on a mirror returned the arrays of the mirror's own catalog.
 - [bug-listener-outlives-mirror](bug-listener-outlives-mirror.md): A listener received its backlog after `Mirror.close()`.
-- [bug-lost-commit-returned-after-vouch](bug-lost-commit-returned-after-vouch.md): A write whose reply arrived after a `vouch` had lost it returned as saved, and later reads of the process lacked it without an error.
 - [bug-lost-probe-keeps-mirror-stale](bug-lost-probe-keeps-mirror-stale.md): After a vouch, a probe of a lost revision kept a mirror `STALE`, or made it report a digest mismatch and reload.
 - [bug-lost-revision-looked-confirmed](bug-lost-revision-looked-confirmed.md): After a `vouch` skipped the lost revisions, a process that had seen one continued, and a barrier or `readAtLeast` for one succeeded.
 - [bug-many-unknown-outcomes-expire](bug-many-unknown-outcomes-expire.md): A client's oldest unknown outcomes expired early once it had more than 262,144.
 - [bug-merge-alters-ignored-data](bug-merge-alters-ignored-data.md): A merge moved skipped array elements to the end, and gave a replacement object the read-only member of its predecessor.
 - [bug-missing-checkpoint-cause](bug-missing-checkpoint-cause.md): `backup` and `compact` did not name a node's full disk as the cause of their failure.
-- [bug-moved-node-stays-unreachable](bug-moved-node-stays-unreachable.md): After a node had moved to a new endpoint, the running nodes still dialed its former one.
 - [bug-moving-ranges-stall-hot-key](bug-moving-ranges-stall-hot-key.md): Slow readers of ranges with moving bounds stalled a hot key for two thirds of the time.
 - [bug-no-headroom-at-default-disk-quota](bug-no-headroom-at-default-disk-quota.md): At the default disk quota there was no headroom, so the documented revocation was refused
 - [bug-obsolete-log-refuses-writes-during-download](bug-obsolete-log-refuses-writes-during-download.md): A restarted follower's obsolete log stopped growing writes during its snapshot download
-- [bug-old-node-blocks-following-a-restore](bug-old-node-blocks-following-a-restore.md): Open: while an old node answers, a running client does not follow a restore on other addresses, or one that started beside the old leader.
 - [bug-one-invalid-node-certificate](bug-one-invalid-node-certificate.md): One node with an expired certificate made every administrative command fail, `identity revoke` and `backup` included.
 - [bug-other-rows-split-shared-cooldown](bug-other-rows-split-shared-cooldown.md): Open: frequent writes to other rows let slow range readers exceed their quarter of a hot key.
 - [bug-overdue-checkpoint-waits-for-gap](bug-overdue-checkpoint-waits-for-gap.md): An overdue checkpoint waited for the minimum gap after the previous one
@@ -321,7 +319,6 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-revocation-during-revert](bug-revocation-during-revert.md): A running `revert --yes` restored grants after their revocation by index, also after the propagation barrier.
 - [bug-revocation-missing-from-backup](bug-revocation-missing-from-backup.md): A continuous backup could hold a commit but lack the identity revocation before it.
 - [bug-revoke-member-identity](bug-revoke-member-identity.md): `identity revoke` accepted the identity of a voter that was down, which then could not rejoin.
-- [bug-rolled-back-store-reports-no-quorum](bug-rolled-back-store-reports-no-quorum.md): Open: a rolled-back store in another term is refused with `NO_QUORUM` instead of `FUTURE_REVISION`.
 - [bug-running-learners-block-election](bug-running-learners-block-election.md): Two running learners with longer logs kept a bare majority of the voters from electing a leader.
 - [bug-scan-conflicts-with-prefix-deletion](bug-scan-conflicts-with-prefix-deletion.md): A transaction that scanned from the first key conflicted with every prefix deletion.
 - [bug-server-early-signal](bug-server-early-signal.md): `server` exited with 1 and `CLOSED` on a SIGTERM while it parsed its options.

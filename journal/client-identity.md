@@ -28,6 +28,8 @@ a foreign node while production was down.
 
 ## Fencing superseded hosts
 
+This section describes 0.3.0 to 0.5.0. `LeaderVerifier` keeps its quorum read; [one-history](one-history.md) replaces the rest.
+
 Refusing lower terms is not enough: former hosts elect again at each restart, so their term can be the higher one, and a client
 that adopted it would then refuse the real leader. Checking only the revision of a commit is too late, because the write has been
 applied and each such write brings the wrong group closer to the client's revision. So `TermFence` accepts a higher term only

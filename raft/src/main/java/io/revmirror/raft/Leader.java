@@ -132,7 +132,7 @@ final class Leader implements Role {
     }
     advanceCommitIndex();
     recordCommittedRemoval();
-    recordIdentityNames();
+    recordAnnouncements();
     followers.appendDueBarriers(this);
     confirmReads();
     if (context.timeouts().hasHeartbeatIntervalElapsed(roundStartNanos)) {
@@ -181,9 +181,9 @@ final class Leader implements Role {
     }
   }
 
-  private void recordIdentityNames() {
-    if (context.identityNames().hasNewName(log.getMembership()) && canChangeMembership()) {
-      appendMembership(context.identityNames().addNamesTo(log.getMembership()));
+  private void recordAnnouncements() {
+    if (context.announcements().isMissingFrom(log.getMembership()) && canChangeMembership()) {
+      appendMembership(context.announcements().addTo(log.getMembership()));
     }
   }
 

@@ -52,7 +52,7 @@ final class MembershipChanger {
           "learner " + id + " is unreachable or has not caught up");
     }
     return proposeMembership(
-        context.getMembership().withMember(new Member(id, member.address(), true)));
+        context.getMembership().withMember(member.asVoter()));
   }
 
   long removeMember(int id) {

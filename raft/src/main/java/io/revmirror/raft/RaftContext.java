@@ -22,7 +22,7 @@ record RaftContext(
     LineageRule lineage,
     DivergenceRule divergence,
     CampaignOrder campaignOrder,
-    IdentityNames identityNames) {
+    PeerAnnouncements announcements) {
 
   static RaftContext create(
       RaftConfig config,
@@ -48,7 +48,7 @@ record RaftContext(
         new LineageRule(),
         new DivergenceRule(log, timeouts),
         new CampaignOrder(),
-        new IdentityNames());
+        new PeerAnnouncements());
   }
 
   int getNodeId() {

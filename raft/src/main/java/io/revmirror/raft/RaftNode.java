@@ -131,7 +131,12 @@ public final class RaftNode {
    * Membership#identityNamesById}.
    */
   public void setIdentityName(int id, String name) {
-    context.identityNames().setName(id, name);
+    context.announcements().setName(id, name);
+  }
+
+  /** Like {@link #setIdentityName}, for {@link Member#announcedAddresses}. */
+  public void setAnnouncedAddress(int id, String address) {
+    context.announcements().setAddress(id, address);
   }
 
   private void observeTerm(long term) {
@@ -146,7 +151,7 @@ public final class RaftNode {
    * follower counts as inactive until it responds again.
    */
   public void onPeerDisconnected(int peerId) {
-    context.identityNames().removeName(peerId);
+    context.announcements().removePeer(peerId);
     context.lineage().setReport(peerId, false);
     if (role instanceof Follower follower && peerId == follower.getLeaderId()) {
       follower.expireTimeout();

@@ -275,8 +275,8 @@ public record Membership(
   /** Returns the payload of a {@link EntryType#MEMBERSHIP} entry; snapshots store the same. */
   public byte[] encode() {
     int maxMemberBytes =
-        members.stream().mapToInt(member -> 9 + 3 * member.address().length()).sum();
-    int maxNameBytes = revokedNames.stream().mapToInt(name -> 4 + 3 * name.length()).sum();
+        members.stream().mapToInt(member -> 13 + 3 * member.address().length() + computeMaxBytes(member.announcedAddresses())).sum();
+    int maxNameBytes = computeMaxBytes(revokedNames);
     int maxIdentityBytes =
         identityNamesById.values().stream().mapToInt(name -> 8 + 3 * name.length()).sum();
     ByteBuffer buffer =
@@ -292,13 +292,15 @@ public record Membership(
     for (Member member : members) {
       writeString(buffer.putInt(member.id()), member.address());
       buffer.put((byte) (member.voter() ? 1 : 0));
+      if (isUpgraded()) {
+        writeStrings(buffer, member.announcedAddresses());
+      }
     }
     buffer.putInt(leavingId).putInt(removedIds.size());
     removedIds.forEach(buffer::putInt);
     buffer.putInt(incarnationsById.size());
     incarnationsById.forEach((id, incarnation) -> buffer.putInt(id).putLong(incarnation));
-    buffer.putInt(revokedNames.size());
-    revokedNames.forEach(name -> writeString(buffer, name));
+    writeStrings(buffer, revokedNames);
     buffer.putInt(identityNamesById.size());
     identityNamesById.forEach((id, name) -> writeString(buffer.putInt(id), name));
     vouchedLog.writeTo(buffer);
@@ -320,7 +322,7 @@ public record Membership(
       List<Member> members = new ArrayList<>();
       for (int remaining = readLength(buffer); remaining > 0; remaining--) {
         int id = buffer.getInt();
-        members.add(new Member(id, readString(buffer), buffer.get() != 0));
+        members.add(new Member(id, readString(buffer), buffer.get() != 0, version > FORMAT_VERSION_OF_0_5_0 ? readStrings(buffer) : List.of()));
       }
       int leavingId = buffer.getInt();
       List<Integer> removedIds = new ArrayList<>();
@@ -333,7 +335,7 @@ public record Membership(
           removedIds,
           version == FORMAT_VERSION_WITHOUT_INCARNATIONS ? Map.of() : readIncarnations(buffer),
           Math.max(version, FORMAT_VERSION_OF_0_5_0),
-          version > FORMAT_VERSION_WITHOUT_NAMES ? readNames(buffer) : List.of(),
+          version > FORMAT_VERSION_WITHOUT_NAMES ? readStrings(buffer) : List.of(),
           version >= FORMAT_VERSION_OF_0_5_0 ? readIdentityNames(buffer) : Map.of(),
           version >= FORMAT_VERSION_OF_0_5_0 ? VouchedLog.readFrom(buffer) : VouchedLog.NONE);
     } catch (BufferUnderflowException e) {
@@ -358,12 +360,21 @@ public record Membership(
     return namesById;
   }
 
-  private static List<String> readNames(ByteBuffer buffer) {
+  private static List<String> readStrings(ByteBuffer buffer) {
     List<String> names = new ArrayList<>();
     for (int remaining = readLength(buffer); remaining > 0; remaining--) {
       names.add(readString(buffer));
     }
     return names;
+  }
+
+  private static int computeMaxBytes(List<String> texts) {
+    return texts.stream().mapToInt(text -> 4 + 3 * text.length()).sum();
+  }
+
+  private static void writeStrings(ByteBuffer buffer, List<String> texts) {
+    buffer.putInt(texts.size());
+    texts.forEach(text -> writeString(buffer, text));
   }
 
   private static void writeString(ByteBuffer buffer, String text) {

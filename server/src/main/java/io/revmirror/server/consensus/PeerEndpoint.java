@@ -35,6 +35,11 @@ final class PeerEndpoint {
     }
   }
 
+  /** Records that the peer has once announced the configured endpoint, which is thus no proxy. */
+  void markConfiguredAsOwn() {
+    announcedAtConfigured = configured;
+  }
+
   @Nullable Endpoint getCurrent() {
     return current;
   }

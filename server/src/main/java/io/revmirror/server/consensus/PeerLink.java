@@ -66,6 +66,11 @@ final class PeerLink {
     this.endpoint.setConfigured(endpoint);
   }
 
+  /** See {@link PeerEndpoint#markConfiguredAsOwn}. */
+  void markEndpointAsOwn() {
+    endpoint.markConfiguredAsOwn();
+  }
+
   void addPendingConnection(PeerConnection connection) {
     pendingConnections.add(connection);
   }

@@ -71,6 +71,7 @@ final class PeerLinks implements PeerConnection.Listener {
     processId = context.environment().getRandom().nextLong();
     ownEndpoint = requireNonNull(context.config().members().get(context.getNodeId()));
     configuredIdsByNode.put(context.getNodeId(), context.config().raft().configuredIds());
+    raft.setAnnouncedAddress(context.getNodeId(), ownEndpoint.toString());
     updateMembers(List.of(), List.of());
   }
 
@@ -82,6 +83,12 @@ final class PeerLinks implements PeerConnection.Listener {
     hasEndpointChanged = false;
     endpoints.forEach((peerId, endpoint) -> getOrCreateLink(peerId).setEndpoint(endpoint));
     removedIds.forEach(peerId -> getOrCreateLink(peerId).setEndpoint(null));
+    for (var member : raft.getMembership().members()) {
+      Endpoint endpoint = endpoints.get(member.id());
+      if (endpoint != null && member.announcedAddresses().contains(endpoint.toString())) {
+        getOrCreateLink(member.id()).markEndpointAsOwn();
+      }
+    }
   }
 
   /** Returns whether a peer has moved since {@link #updateMembers}. */
@@ -199,6 +206,7 @@ final class PeerLinks implements PeerConnection.Listener {
             raft.getMembership().hasIncarnation(peerId, firstState.incarnation()));
     hasEndpointChanged |= !Objects.equals(previousEndpoint, link.getEndpoint());
     if (isEstablished) {
+      raft.setAnnouncedAddress(peerId, firstState.endpoint().toString());
       context
           .environment()
           .getCertificateStatus()

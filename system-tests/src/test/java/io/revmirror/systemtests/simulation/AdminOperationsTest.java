@@ -290,12 +290,7 @@ class AdminOperationsTest {
     AdminClient movedAdmin = new DefaultAdminClient(fleet.getEndpoints(), adminProcess);
     waitForResult(movedAdmin.waitUntilReady(TIMEOUT));
 
-    boolean isReached =
-        waitForResult(admin.waitUntilReady(TIMEOUT).handle((_, error) -> error == null));
-
-    ExpectedFailure.assertFails(
-        "node 5 is advertised", () -> assertThat(isReached).as("node 5 is advertised").isTrue());
-    waitForResult(admin.waitUntilReady(Duration.ofMinutes(1)));
+    waitForResult(admin.waitUntilReady(TIMEOUT));
   }
 
   @Test
@@ -343,13 +338,22 @@ class AdminOperationsTest {
     }
     fleet.runInterval(2);
     fleet.moveNode(5);
-    fleet.runInterval(70);
+    fleet.runInterval(10);
 
-    boolean isReached =
-        waitForResult(admin.waitUntilReady(TIMEOUT).handle((_, error) -> error == null));
+    waitForResult(admin.waitUntilReady(TIMEOUT));
+  }
 
-    ExpectedFailure.assertFails(
-        "node 5 is advertised", () -> assertThat(isReached).as("node 5 is advertised").isTrue());
+  @Test
+  void clientFollowsAMoveThatWasAnnouncedBeforeItsStart() throws IOException {
+    restartWithMovedEndpoint();
+    StoreClient client = fleet.configureBuilder(StoreClient.builder(), adminProcess).connect();
+    fleet.runInterval(1);
+    fleet.moveNode(5);
+    fleet.runInterval(10);
+    waitForResult(
+        new DefaultAdminClient(fleet.getEndpoints(), adminProcess).transferLeadership(5, TIMEOUT));
+
+    putRow(client);
   }
 
   @Test

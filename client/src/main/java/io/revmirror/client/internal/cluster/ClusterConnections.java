@@ -572,6 +572,8 @@ public final class ClusterConnections {
    * leader's own topology removes links, because a node that is catching up lists former members.
    */
   private void discoverMembers(Topology topology) {
+    streamClusterLinks()
+        .forEach(source -> configuredLinks.forEach(link -> link.recordAdvertisement(source.getTopology())));
     List<Endpoint> endpoints =
         topology.members().stream()
             .filter(member -> !isConfigured(member))

@@ -1,5 +1,6 @@
 package io.revmirror.client.internal.cluster;
 
+import io.revmirror.protocol.cluster.Member;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
@@ -224,7 +225,13 @@ public final class NodeLink implements RpcListener {
     return topology;
   }
 
-  /** Returns whether the node has ever listed this endpoint as its own, so that it is no proxy. */
+  /** Records whether {@code reported}, from any node, lists this endpoint for this link's node. */
+  void recordAdvertisement(Topology reported) {
+    Member member = reported.findMember(nodeId);
+    wasAdvertised |= member != null && member.endpoint().equals(endpoint);
+  }
+
+  /** Returns whether a node has ever listed this endpoint, so that it is no proxy of the client. */
   boolean wasAdvertised() {
     return wasAdvertised;
   }
@@ -383,9 +390,6 @@ public final class NodeLink implements RpcListener {
   private void setTopology(Topology reported) {
     topology = reported;
     topologyDeadlineNanos = OptionalLong.empty();
-    wasAdvertised |=
-        reported.members().stream()
-            .anyMatch(member -> member.id() == nodeId && member.endpoint().equals(endpoint));
   }
 
   private void markResponsive() {
