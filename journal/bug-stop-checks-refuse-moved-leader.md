@@ -5,7 +5,7 @@ It was a regression of the [check of the followers' links](bug-stop-checks-ignor
 
 **Cause.** A node reports its links only on connections that it dialed. The followers dialed the leader's former endpoint until they restarted, and a link without a report counted as missing.
 
-**Fix.** Running nodes [follow a moved peer](bug-moved-node-stays-unreachable.md).
+**Fix.** Running nodes [follow a moved peer](host-addresses.md).
 
 **Failed attempt.** Counting a link as working if neither end had dialed the leader made the checks miss a partition between such followers.
 

@@ -51,8 +51,7 @@ final class MembershipChanger {
           RefusedException.Reason.NOT_READY,
           "learner " + id + " is unreachable or has not caught up");
     }
-    return proposeMembership(
-        context.getMembership().withMember(member.asVoter()));
+    return proposeMembership(context.getMembership().withMember(member.asVoter()));
   }
 
   long removeMember(int id) {

@@ -1,10 +1,10 @@
 package io.revmirror.raft;
 
-import org.jspecify.annotations.Nullable;
 import io.revmirror.raft.model.Member;
 import io.revmirror.raft.model.Membership;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The identity names and addresses of this node and its peers, which a leader replicates. */
 final class PeerAnnouncements {
@@ -53,6 +53,10 @@ final class PeerAnnouncements {
   /** The format of 0.5.0 has no announced addresses. */
   private @Nullable String findNewAddress(Membership membership, Member member) {
     String address = addressesById.get(member.id());
-    return address == null || !membership.isUpgraded() || member.announcedAddresses().contains(address) ? null : address;
+    return address == null
+            || !membership.isUpgraded()
+            || member.announcedAddresses().contains(address)
+        ? null
+        : address;
   }
 }

@@ -1,7 +1,8 @@
 package io.revmirror.raft.model;
 
-import java.util.stream.Stream;
 import java.util.List;
+import java.util.stream.Stream;
+
 /**
  * A node of the cluster.
  *
@@ -20,7 +21,7 @@ public record Member(int id, String address, boolean voter, List<String> announc
     if (id <= 0) {
       throw new IllegalArgumentException("member id must be positive, but is " + id);
     }
-      announcedAddresses = List.copyOf(announcedAddresses);
+    announcedAddresses = List.copyOf(announcedAddresses);
   }
 
   public Member(int id, String address, boolean voter) {
@@ -37,6 +38,7 @@ public record Member(int id, String address, boolean voter, List<String> announc
         id,
         address,
         voter,
-        Stream.concat(announcedAddresses.stream().skip(droppedCount), Stream.of(announcedAddress)).toList());
+        Stream.concat(announcedAddresses.stream().skip(droppedCount), Stream.of(announcedAddress))
+            .toList());
   }
 }

@@ -275,7 +275,13 @@ public record Membership(
   /** Returns the payload of a {@link EntryType#MEMBERSHIP} entry; snapshots store the same. */
   public byte[] encode() {
     int maxMemberBytes =
-        members.stream().mapToInt(member -> 13 + 3 * member.address().length() + computeMaxBytes(member.announcedAddresses())).sum();
+        members.stream()
+            .mapToInt(
+                member ->
+                    13
+                        + 3 * member.address().length()
+                        + computeMaxBytes(member.announcedAddresses()))
+            .sum();
     int maxNameBytes = computeMaxBytes(revokedNames);
     int maxIdentityBytes =
         identityNamesById.values().stream().mapToInt(name -> 8 + 3 * name.length()).sum();
@@ -322,7 +328,12 @@ public record Membership(
       List<Member> members = new ArrayList<>();
       for (int remaining = readLength(buffer); remaining > 0; remaining--) {
         int id = buffer.getInt();
-        members.add(new Member(id, readString(buffer), buffer.get() != 0, version > FORMAT_VERSION_OF_0_5_0 ? readStrings(buffer) : List.of()));
+        members.add(
+            new Member(
+                id,
+                readString(buffer),
+                buffer.get() != 0,
+                version > FORMAT_VERSION_OF_0_5_0 ? readStrings(buffer) : List.of()));
       }
       int leavingId = buffer.getInt();
       List<Integer> removedIds = new ArrayList<>();

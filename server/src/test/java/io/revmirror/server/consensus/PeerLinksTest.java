@@ -1,5 +1,6 @@
 package io.revmirror.server.consensus;
 
+import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -195,6 +196,7 @@ class PeerLinksTest {
   private Recorder dialNode(Hello hello, long processId, long incarnation) {
     Recorder recorder = new Recorder();
     Connection connection = environment.getNetwork().connect(node.getEndpoint(), loop, recorder);
+    connection.setWireVersion(requireNonNullElse(hello.findWireVersion(), WireVersion.CURRENT));
     connection.send(1, hello);
     if (recorder.waitForMessage(Message.class) instanceof Welcome) {
       recorder.waitForMessage(PeerState.class);
@@ -221,9 +223,9 @@ class PeerLinksTest {
         connection.send(
             requestId, new Failure(ErrorCode.UNSUPPORTED_VERSION, "version " + hello.version()));
       } else if (message instanceof Hello hello) {
+        connection.setWireVersion(WireVersion.V0_5_0);
         connection.send(requestId, new Welcome(CLUSTER_ID, 2, new Topology(0, 0, List.of())));
         if (hello.kind() == Hello.Kind.PEER) {
-          connection.setWireVersion(WireVersion.V0_5_0);
           connection.send(
               Connection.PUSH_REQUEST_ID, new PeerState(List.of(1, 2), ANY_PORT, 0, 0, 0, 0, 0));
         }

@@ -10,7 +10,6 @@ import io.revmirror.client.StoreClient;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.admin.NodeReport;
 import io.revmirror.client.internal.admin.DefaultAdminClient;
-import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Message;

@@ -573,7 +573,9 @@ public final class ClusterConnections {
    */
   private void discoverMembers(Topology topology) {
     streamClusterLinks()
-        .forEach(source -> configuredLinks.forEach(link -> link.recordAdvertisement(source.getTopology())));
+        .forEach(
+            source ->
+                configuredLinks.forEach(link -> link.recordAdvertisement(source.getTopology())));
     List<Endpoint> endpoints =
         topology.members().stream()
             .filter(member -> !isConfigured(member))

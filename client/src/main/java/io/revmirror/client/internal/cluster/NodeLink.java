@@ -1,6 +1,5 @@
 package io.revmirror.client.internal.cluster;
 
-import io.revmirror.protocol.cluster.Member;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
@@ -13,6 +12,7 @@ import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.cluster.ClusterHistory;
 import io.revmirror.protocol.cluster.Hello;
+import io.revmirror.protocol.cluster.Member;
 import io.revmirror.protocol.cluster.RevokedIdentities;
 import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.cluster.Welcome;
