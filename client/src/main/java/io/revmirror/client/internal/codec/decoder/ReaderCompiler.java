@@ -69,6 +69,9 @@ final class ReaderCompiler {
   private final MapperInspector mapper;
   private int depth;
 
+  /** Whether an enclosing record may edit the collections that are being compiled. */
+  private boolean isEditable;
+
   ReaderCompiler(MapperInspector mapper) {
     this.mapper = mapper;
   }
@@ -156,7 +159,8 @@ final class ReaderCompiler {
         findMethod(ValueReaders.class, "readCollection"),
         0,
         COLLECTION_FACTORIES.get(implementation),
-        compileObjectReader(type.getActualTypeArguments()[0]));
+        compileObjectReader(type.getActualTypeArguments()[0]),
+        isEditable);
   }
 
   private MethodHandle compileMapReader(ParameterizedType type)
@@ -165,8 +169,11 @@ final class ReaderCompiler {
     checkDeserializer(type, "MapDeserializer");
     StandardBindings.checkImplementation(mapper.findStringKeyDeserializer(), Set.of("StringKD"));
     findImplementation(type, "{}", Set.of(LinkedHashMap.class));
-    return findMethod(ValueReaders.class, "readMap")
-        .bindTo(compileObjectReader(type.getActualTypeArguments()[1]));
+    return insertArguments(
+        findMethod(ValueReaders.class, "readMap"),
+        0,
+        compileObjectReader(type.getActualTypeArguments()[1]),
+        isEditable);
   }
 
   /** Reads the components in order, and calls the constructor unless the input was declined. */
@@ -184,9 +191,12 @@ final class ReaderCompiler {
         "the creator of " + type.getName());
     byte[][] nameBytes = names.stream().map(name -> name.getBytes(UTF_8)).toArray(byte[][]::new);
     MethodHandle[] readers = new MethodHandle[components.length];
+    boolean wasEditable = isEditable;
+    isEditable |= CollectionSnapshot.mayEditCollections(type);
     for (int index = 0; index < readers.length; index++) {
       readers[index] = compileComponentReader(components[index], index, nameBytes);
     }
+    isEditable = wasEditable;
     MethodHandle create =
         declineChanges(
             dropArguments(

@@ -22,7 +22,10 @@ final class ValueReaders {
   private ValueReaders() {}
 
   static Collection<@Nullable Object> readCollection(
-      Supplier<Collection<@Nullable Object>> factory, MethodHandle elementReader, JsonInput input)
+      Supplier<Collection<@Nullable Object>> factory,
+      MethodHandle elementReader,
+      boolean isEditable,
+      JsonInput input)
       throws Throwable {
     Collection<@Nullable Object> elements = factory.get();
     for (boolean hasItem = input.seekFirstItem('[', ']');
@@ -30,12 +33,14 @@ final class ValueReaders {
         hasItem = input.seekNextItem(']')) {
       elements.add((Object) elementReader.invokeExact(input));
     }
-    input.recordContents(elements);
+    if (isEditable) {
+      input.recordContents(elements);
+    }
     return elements;
   }
 
-  static Map<String, @Nullable Object> readMap(MethodHandle valueReader, JsonInput input)
-      throws Throwable {
+  static Map<String, @Nullable Object> readMap(
+      MethodHandle valueReader, boolean isEditable, JsonInput input) throws Throwable {
     Map<String, @Nullable Object> entries = new LinkedHashMap<>();
     int memberCount = 0;
     for (boolean hasItem = input.seekFirstItem('{', '}');
@@ -44,8 +49,10 @@ final class ValueReaders {
       entries.put(input.readKey(), (Object) valueReader.invokeExact(input));
       input.declineUnless(entries.size() == ++memberCount);
     }
-    input.recordContents(entries.keySet());
-    input.recordContents(entries.values());
+    if (isEditable) {
+      input.recordContents(entries.keySet());
+      input.recordContents(entries.values());
+    }
     return entries;
   }
 
