@@ -41,16 +41,37 @@ The comparison replaces the verification of merges too, and the analysis of omit
 
 ## Attempts to break it
 
-A model tried 50 further classes under both Jackson versions. These defects were found and fixed, and are in `RoundTripTest`:
+A model tried about 50 further classes under both Jackson versions. These defects were found and fixed, and are in `RoundTripTest`:
 
 - A `transient boolean isActive` behind `isActive()` and `setActive` was skipped, so an omitted `false` read back as true. If a class has an excluded field, the getters of its stored members are compared too.
 - The fields of an application's own `AbstractList` were skipped.
-- An unwrapped record component under Jackson 3, and a `@JsonBackReference`, counted as unwritten members.
+- An unwrapped record component under Jackson 3 counted as an unwritten member.
 
 The comparison also refused a class in our own `QueryConversionTest`, which wrote epoch milliseconds and read them as seconds.
 
 A put still loses what the application declares unstored, and the comparator of a sorted set or map. Refusing a comparator would refuse every `TreeSet` that only orders its elements.
 
+## Cost
+
+`CodecCost` in the client's tests loads 0.5.0 and this version into one JVM and alternates them every 10 ms. These are the ratios of the medians, new over old, in
+three runs on 4 cores of a busy machine. The absolute times varied twofold between runs.
+
+| | Read | Replace | Merge | Merge with an unknown member |
+|---|---|---|---|---|
+| Decodes and encodes for a bean, 0.5.0 | 1, 1 | 1, 3 | 3, 7 | 5, 17 |
+| Decodes and encodes for a bean, now | 1, 1 | 1, 2 | 2, 3 | 2, 4 |
+| Encodes for a record, 0.5.0 and now | 0, 0 | 2, 1 | 6, 2 | 16, 3 |
+| A bean of 5 members | 0.85, 0.83, 0.80 | 0.92, 0.73, 0.82 | 0.55, 0.52, 0.51 | 0.49, 0.49, 0.50 |
+| A record of 5 members | 1.05, 1.03, 1.11 | 1.03, 0.76, 1.06 | 0.49, 0.48, 0.50 | 0.41, 0.40, 0.44 |
+| A record with a list | 0.78, 0.92, 0.45 | 1.10, 0.92, 0.94 | 0.44, 0.41, 0.42 | 0.42, 0.41, 0.41 |
+| A set of 1,000 records | 0.97, 0.90, 1.15 | 1.34, 1.26, 1.43 | 0.59, 0.58, 0.61 | 0.57, 0.55, 0.58 |
+
+- A bean's read gains because a row that equals its encoding needs no scan.
+- A list gains because the record decoder takes no snapshot of it if the record's bytecode calls no method in a constructor or accessor.
+- The read of the plain record runs the same decoder in both versions. Removing its constructor checks altogether changed nothing
+  (181, 116 and 199 ns against 182, 116 and 190, with a driver that was not kept), so they do not explain why typed lookups became slower after 0.4.0.
+- Replacing a large set is slower, because the comparison hashes and pairs its elements.
+
 ## Tests
 
-`RoundTripTest`, `UnstoredIndexTest`, and `TypedQueryTest` for a running cluster.
+`RoundTripTest`, `UnstoredIndexTest`, and `TypedQueryTest` for a running cluster. On the jars of 0.5.0, 95 of the 136 cases of `RoundTripTest` fail.

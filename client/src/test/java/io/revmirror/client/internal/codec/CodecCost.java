@@ -2,11 +2,18 @@ package io.revmirror.client.internal.codec;
 
 import io.revmirror.client.internal.codec.jackson2.Jackson2Binding;
 import io.revmirror.engine.model.IndexCatalog;
+import java.io.File;
 import java.io.IOException;
+import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -15,12 +22,13 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Prints the mapper calls and the median time of typed reads and puts. It also runs on the jars of
- * 0.5.0. See journal/typed-round-trip.md.
+ * Prints the mapper calls and the median time of typed reads and puts. Each argument is the class
+ * path of one version of the library, with this class; the versions alternate every 10 ms. See
+ * journal/typed-round-trip.md.
  */
 final class CodecCost {
-  private static final int ROUND_COUNT = 41;
-  private static final long ROUND_NANOS = 20_000_000;
+  private static final int ROUND_COUNT = 61;
+  private static final long ROUND_NANOS = 10_000_000;
   private static final byte[] KEY = {'k'};
   private static final String ROW =
       "{'owner':'owner-12345','user':'01234567-89ab-cdef-0123-456789abcdef','level':'READ','expiresAt':1904299200,'active':true}";
@@ -48,18 +56,60 @@ final class CodecCost {
 
   private CodecCost() {}
 
-  static void main() throws Exception {
-    printCosts(GrantRecord.class, ROW);
-    printCosts(TaggedRecord.class, "{'owner':'owner-12345','tags':['red','green','blue']}");
-    printCosts(GrantBean.class, ROW);
-    printCosts(
+  static void main(String[] classPaths) throws Exception {
+    List<List<?>> versions = new ArrayList<>();
+    for (String classPath : classPaths) {
+      List<URL> urls = new ArrayList<>();
+      for (String entry : classPath.split(File.pathSeparator, -1)) {
+        urls.add(Path.of(entry).toUri().toURL());
+      }
+      Method method =
+          new URLClassLoader(urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader())
+              .loadClass(CodecCost.class.getName())
+              .getDeclaredMethod("listOperations");
+      method.setAccessible(true);
+      versions.add((List<?>) method.invoke(null));
+    }
+    for (int index = 0; index < versions.getFirst().size(); index++) {
+      long[][] nanos = new long[versions.size()][2 * ROUND_COUNT];
+      for (int round = 0; round < 2 * ROUND_COUNT; round++) {
+        for (int version = 0; version < versions.size(); version++) {
+          Map.Entry<?, ?> operation = (Map.Entry<?, ?>) versions.get(version).get(index);
+          long callCount = round == 0 ? 1 : Math.max(1, ROUND_NANOS / nanos[version][round - 1]);
+          nanos[version][round] = measureNanos((Callable<?>) operation.getValue(), callCount);
+        }
+      }
+      for (int version = 0; version < versions.size(); version++) {
+        Arrays.sort(nanos[version], ROUND_COUNT, 2 * ROUND_COUNT); // The first half warms up.
+        IO.print(
+            "%s, %d ns | "
+                .formatted(
+                    ((Map.Entry<?, ?>) versions.get(version).get(index)).getKey(),
+                    nanos[version][ROUND_COUNT * 3 / 2]));
+      }
+      IO.println();
+    }
+  }
+
+  /** Returns each operation with its description, in classes that all class loaders share. */
+  static List<Map.Entry<String, Callable<?>>> listOperations() throws Exception {
+    List<Map.Entry<String, Callable<?>>> operations = new ArrayList<>();
+    addOperations(operations, GrantRecord.class, ROW);
+    addOperations(
+        operations, TaggedRecord.class, "{'owner':'owner-12345','tags':['red','green','blue']}");
+    addOperations(operations, GrantBean.class, ROW);
+    addOperations(
+        operations,
         GrantSet.class,
         IntStream.range(0, 1000)
             .mapToObj(index -> ROW.replace("owner-12345", index == 0 ? "owner-12345" : "o" + index))
             .collect(Collectors.joining(",", "{'grants':[", "]}")));
+    return operations;
   }
 
-  private static <T> void printCosts(Class<T> type, String singleQuoted) throws Exception {
+  private static <T> void addOperations(
+      List<Map.Entry<String, Callable<?>>> operations, Class<T> type, String singleQuoted)
+      throws Exception {
     String json = singleQuoted.replace('\'', '"');
     JsonBinding<T> binding = new Jackson2Binding<>(type);
     AtomicInteger decodeCount = new AtomicInteger();
@@ -81,12 +131,11 @@ final class CodecCost {
       decodeCount.set(0);
       encodeCount.set(0);
       sink = counted.call();
-      long nanos =
-          measureMedianNanos(createOperation(operation, new JsonCodec<>(type, binding), json));
-      IO.println(
-          "%s %s: %d mapper decodes, %d encodes, %d ns"
-              .formatted(
-                  type.getSimpleName(), operation, decodeCount.get(), encodeCount.get(), nanos));
+      String description =
+          "%s %s: %d mapper decodes, %d encodes"
+              .formatted(type.getSimpleName(), operation, decodeCount.get(), encodeCount.get());
+      operations.add(
+          Map.entry(description, createOperation(operation, new JsonCodec<>(type, binding), json)));
     }
   }
 
@@ -104,18 +153,11 @@ final class CodecCost {
     };
   }
 
-  private static long measureMedianNanos(Callable<?> operation) throws Exception {
-    long[] nanos = new long[2 * ROUND_COUNT];
-    long callCount = 1;
-    for (int round = 0; round < nanos.length; round++) {
-      long startNanos = System.nanoTime();
-      for (long count = 0; count < callCount; count++) {
-        sink = operation.call();
-      }
-      nanos[round] = (System.nanoTime() - startNanos) / callCount;
-      callCount = Math.max(1, ROUND_NANOS / nanos[round]);
+  private static long measureNanos(Callable<?> operation, long callCount) throws Exception {
+    long startNanos = System.nanoTime();
+    for (long count = 0; count < callCount; count++) {
+      sink = operation.call();
     }
-    Arrays.sort(nanos, ROUND_COUNT, nanos.length); // The first half warms up.
-    return nanos[ROUND_COUNT + ROUND_COUNT / 2];
+    return (System.nanoTime() - startNanos) / callCount;
   }
 }
