@@ -47,6 +47,19 @@ class CompatibilityTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"0.5.0-vouch-after-skip", "0.5.0-vouch-before-skip"})
+  void completesAVouchThatNoCheckpointCovers(String archiveName) throws IOException {
+    extractArchive(archiveName);
+    try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 1)) {
+      JsonNode recorded = readRecordedResult("rows.json");
+      assertThat(runForJson(cluster, "scan", "").get("rows")).isEqualTo(recorded.get("rows"));
+      assertThat(runForJson(cluster, "put new 3").get("revision").asLong())
+          .as("revision after the skip")
+          .isGreaterThan(recorded.get("revision").asLong());
+    }
+  }
+
+  @ParameterizedTest
   @FieldSource("VERSIONS")
   void restoresTheBackup(String version) throws IOException {
     extractArchive(version);
