@@ -101,10 +101,8 @@ final class Replicator {
             log.getBaseIndex(),
             round,
             admission,
-            log.getMembership().isUpgraded()
-                ? new AppendRequest.Fingerprint(
-                    context.state().getIncarnation(), log.sumIncarnationsAt(previousIndex))
-                : null);
+            new AppendRequest.Fingerprint(
+                context.state().getIncarnation(), log.sumIncarnationsAt(previousIndex)));
     context.outbox().send(followerId, request);
     previousIndex += entries.size();
     sentNanos = context.getNowNanos();

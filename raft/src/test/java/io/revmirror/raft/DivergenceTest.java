@@ -24,7 +24,7 @@ class DivergenceTest {
   void nodeWithEntriesOfTheLeadersTermIsDivergent(
       int retainedCount, int newCommitCount, int leaderRetainedCount) {
     startOnClonedDisk(1, retainedCount, newCommitCount, leaderRetainedCount);
-    assertNodeIsDivergent();
+    assertNodeIsDivergent(cluster);
   }
 
   @ParameterizedTest
@@ -32,11 +32,28 @@ class DivergenceTest {
   void nodeWithEntriesOfAnEarlierTermIsDivergent(
       int retainedCount, int newCommitCount, int leaderRetainedCount) {
     startOnClonedDisk(2, retainedCount, newCommitCount, leaderRetainedCount);
-    assertNodeIsDivergent();
+    assertNodeIsDivergent(cluster);
+  }
+
+  /** Here the clone has the leader, and node 3 has the original's commits of an earlier term. */
+  @ParameterizedTest
+  @CsvSource({"100, 1, 100", "0, 1, 100", "0, 40, 100", "100, 5, 0", "5, 5, 0", "5, 16, 0"})
+  void nodeWithCommitsThatALaterTermReplacedIsDivergent(
+      int retainedCount, int newCommitCount, int leaderRetainedCount) {
+    commitCommands(cluster, CLONE_COMMIT_COUNT);
+    cluster.getDriver(3).compactLog(retainedCount);
+    clone.transferLeadership(2);
+    commitCommands(clone, newCommitCount);
+    clone.getDriver(2).compactLog(leaderRetainedCount);
+    clone.markDivergent(3);
+    clone.getNode(3).copyHost(cluster.getNode(3));
+    clone.getNode(3).start();
+
+    assertNodeIsDivergent(clone);
   }
 
   @Test
-  void runningNodeOfTheCloneConfirmsNoReadAndReportsItsHistory() {
+  void verifiedNodeOfTheCloneConfirmsNoReadAndReportsItsHistory() {
     commitCommands(clone, CLONE_COMMIT_COUNT);
     clone.getDriver(3).compactLog(0);
     cluster.transferLeadership(2);
@@ -46,7 +63,7 @@ class DivergenceTest {
     cluster.getNode(3).start();
     assertThat(cluster.getRaft(3).isVerified()).isTrue();
 
-    assertNodeIsDivergent();
+    assertNodeIsDivergent(cluster);
   }
 
   @Test
@@ -59,7 +76,7 @@ class DivergenceTest {
     cluster.getNodes().subList(0, 2).forEach(SimulatedNode::start);
     startNodeOnClonedDisk();
 
-    assertNodeIsDivergent();
+    assertNodeIsDivergent(cluster);
   }
 
   @Test
@@ -113,7 +130,7 @@ class DivergenceTest {
     cluster.getNode(3).start();
   }
 
-  private void assertNodeIsDivergent() {
+  private static void assertNodeIsDivergent(Cluster cluster) {
     cluster.getDriver(3).requestRead();
     cluster.runFor(5000);
     assertThat(cluster.getDriver(3).getLastReadIndex()).isNull();

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *     previous} at this index needs a snapshot.
  * @param round the leader's heartbeat counter, which the follower echoes to confirm reads
  * @param admission present if the recipient is recovering and may become verified
- * @param fingerprint absent until the membership is upgraded, because 0.5.0 cannot decode it
+ * @param fingerprint absent from or to a node of 0.5.0
  */
 public record AppendRequest(
     long term,
@@ -25,6 +25,10 @@ public record AppendRequest(
     @Nullable Admission admission,
     @Nullable Fingerprint fingerprint)
     implements RaftMessage {
+
+  public AppendRequest withoutFingerprint() {
+    return new AppendRequest(term, previous, entries, commitIndex, baseIndex, round, admission, null);
+  }
 
   /** Makes {@code incarnation} verified once it has synced the leader's log up to {@code index}. */
   public record Admission(long incarnation, long index) {}

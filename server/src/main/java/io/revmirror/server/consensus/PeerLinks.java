@@ -17,6 +17,7 @@ import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.transfer.BandwidthBudget;
 import io.revmirror.protocol.transfer.QueueMonitor;
 import io.revmirror.raft.RaftNode;
+import io.revmirror.raft.message.AppendRequest;
 import io.revmirror.raft.message.OutboundMessage;
 import io.revmirror.raft.message.RaftMessage;
 import io.revmirror.raft.model.LogPosition;
@@ -145,9 +146,14 @@ final class PeerLinks implements PeerConnection.Listener {
       PeerLink link = links.get(outbound.recipientId());
       PeerConnection connection = link == null ? null : link.selectConnection();
       if (connection != null) {
+        RaftMessage supported =
+            outbound.message() instanceof AppendRequest request
+                    && !connection.getWireVersion().isAtLeast(WireVersion.V0_6_0)
+                ? request.withoutFingerprint()
+                : outbound.message();
         connection.sendMessage(
             payloadsByMessage.computeIfAbsent(
-                outbound.message(), message -> new RaftPayload(RaftMessageCodec.encode(message))));
+                supported, message -> new RaftPayload(RaftMessageCodec.encode(message))));
       }
     }
   }

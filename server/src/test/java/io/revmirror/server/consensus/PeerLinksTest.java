@@ -19,9 +19,11 @@ import io.revmirror.protocol.runtime.ConnectionHandler;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.protocol.runtime.SystemEnvironment;
+import io.revmirror.raft.message.AppendRequest;
 import io.revmirror.raft.message.VoteKind;
 import io.revmirror.raft.message.VoteRequest;
 import io.revmirror.raft.message.VoteResponse;
+import io.revmirror.raft.model.DiskState;
 import io.revmirror.raft.model.LogPosition;
 import io.revmirror.raft.model.Member;
 import io.revmirror.raft.model.Membership;
@@ -78,6 +80,22 @@ class PeerLinksTest {
     startNode(false);
     assertThat(listener.waitForVoteRequest().recipientIncarnation()).isEqualTo(LOGGED_INCARNATION);
     assertThat(listener.getMessages(Hello.class).map(Hello::version)).startsWith(6, 5);
+  }
+
+  @Test
+  void leaderSendsNoFingerprintToThePreviousVersion() throws IOException {
+    listener.grantsVotes = true;
+    startNode(false);
+
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(listener.getMessages(RaftPayload.class))
+                    .map(payload -> RaftMessageCodec.decode(payload.bytes()))
+                    .filteredOn(AppendRequest.class::isInstance)
+                    .isNotEmpty()
+                    .allMatch(request -> ((AppendRequest) request).fingerprint() == null));
   }
 
   @Test
@@ -215,6 +233,7 @@ class PeerLinksTest {
   private static final class Recorder implements ConnectionHandler {
     private final Queue<Message> messages = new ConcurrentLinkedQueue<>();
     private final CompletableFuture<Void> closure = new CompletableFuture<>();
+    private volatile boolean grantsVotes;
 
     @Override
     public void onMessage(Connection connection, long requestId, Message message) {
@@ -229,6 +248,13 @@ class PeerLinksTest {
           connection.send(
               Connection.PUSH_REQUEST_ID, new PeerState(List.of(1, 2), ANY_PORT, 0, 0, 0, 0, 0));
         }
+      } else if (grantsVotes
+          && message instanceof RaftPayload payload
+          && RaftMessageCodec.decode(payload.bytes()) instanceof VoteRequest request) {
+        VoteResponse vote =
+            new VoteResponse(
+                request.term(), request.nonce(), true, 1, DiskState.UNVERIFIED, List.of(1, 2));
+        connection.send(Connection.PUSH_REQUEST_ID, new RaftPayload(RaftMessageCodec.encode(vote)));
       }
     }
 
