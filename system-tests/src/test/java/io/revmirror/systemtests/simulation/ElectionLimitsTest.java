@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -169,6 +170,23 @@ class ElectionLimitsTest {
     assertThat(fleet.scheduler.runUntilDone(transfer))
         .as("leader after the partition")
         .isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4, 5})
+  void transferWithoutAnIdSkipsAVoterThatReachesNoMajority(int partitionedId) throws IOException {
+    AdminClient admin = startFleet(5);
+    fleet.scheduler.runUntilDone(admin.transferLeadership(1, TIMEOUT));
+    fleet.network.blockLinks(
+        List.of(fleet.getNodeMachine(partitionedId)),
+        Stream.of(2, 3, 4, 5).filter(id -> id != partitionedId).map(fleet::getNodeMachine).toList(),
+        PARTITION_NANOS);
+    fleet.runInterval(5);
+
+    int leaderId = fleet.scheduler.runUntilDone(admin.transferLeadership(0, TIMEOUT));
+
+    assertThat(leaderId).isNotIn(1, partitionedId);
+    assertThat(fleet.getNode(leaderId).isLeader()).isTrue();
   }
 
   @Test

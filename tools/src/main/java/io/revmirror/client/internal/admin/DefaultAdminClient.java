@@ -178,12 +178,14 @@ public final class DefaultAdminClient extends AdminClient {
   @Override
   public CompletableFuture<Integer> transferLeadership(int nodeId, Duration timeout) {
     if (nodeId == 0) {
+      SuccessorSelector selector = new SuccessorSelector();
       return calls.trackCall(
-          caller
-              .retryUntil(
-                  caller.getDeadlineNanos(timeout),
-                  () -> statusQuery.querySelectedCluster().thenApply(StatusChecks::selectSuccessor))
-              .thenCompose(successorId -> transferLeadership(successorId, timeout)));
+          callLeader(
+                  (status, target) ->
+                      new TransferLeadershipRequest(selector.selectNextId(status, target)),
+                  Success.class,
+                  timeout)
+              .thenApply(_ -> selector.getSelectedId()));
     }
     return calls.trackCall(
         callLeader(

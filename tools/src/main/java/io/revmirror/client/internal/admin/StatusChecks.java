@@ -130,19 +130,23 @@ final class StatusChecks {
     return revision;
   }
 
-  /** Returns the id of the most current voter that can replace the leader. */
-  static int selectSuccessor(ClusterStatus status) {
+  /** Returns the ids of the followers that vote and have caught up, the most current first. */
+  static List<Integer> requireSuccessorIds(ClusterStatus status, NodeStatus target) {
     List<Integer> voterIds = getVoterIds(status);
     int leaderId = requireLeader(status).id();
-    return status.nodes().stream()
-        .filter(node -> node.id() != leaderId && node.isReady() && voterIds.contains(node.id()))
-        .max(Comparator.comparingLong(StatusChecks::getRevision))
-        .orElseThrow(
-            () ->
-                Failures.fromCode(
-                    voterIds.size() == 1 ? ErrorCode.PRECONDITION_FAILED : ErrorCode.NOT_READY,
-                    "no other voter is reachable, verified and caught up"))
-        .id();
+    List<Integer> successorIds =
+        status.nodes().stream()
+            .filter(node -> node.id() != leaderId && voterIds.contains(node.id()))
+            .filter(node -> describeLag(node, target).isEmpty())
+            .sorted(Comparator.comparingLong(StatusChecks::getRevision).reversed())
+            .map(NodeReport::id)
+            .toList();
+    if (successorIds.isEmpty()) {
+      throw Failures.fromCode(
+          voterIds.size() == 1 ? ErrorCode.PRECONDITION_FAILED : ErrorCode.NOT_READY,
+          "no other voter is reachable, verified and caught up");
+    }
+    return successorIds;
   }
 
   /** Returns the status of {@code node}, which must have answered. */
