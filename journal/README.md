@@ -200,7 +200,6 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-distant-etcd-client](bug-distant-etcd-client.md): An etcd client could not write if its round trip exceeded 1 s or half its timeout, and hung if it had no deadline.
 - [bug-distant-mirror-starves](bug-distant-mirror-starves.md): Open: a mirror 100 to 200 ms away fails many of its transactions on hot keys.
 - [bug-divergent-node-exit-code](bug-divergent-node-exit-code.md): A node whose checkpoint belonged to another history exited with `INVALID_REQUEST` instead of `DIGEST_MISMATCH`.
-- [bug-divergent-node-stops-majority](bug-divergent-node-stops-majority.md): Open: one node from a second history with the same cluster id stops a running majority.
 - [bug-download-beside-checkpoint-fills-disk](bug-download-beside-checkpoint-fills-disk.md): At the disk quota, a follower that downloaded a snapshot while it wrote a checkpoint filled its file system
 - [bug-download-starves-at-disk-quota](bug-download-starves-at-disk-quota.md): At the disk quota, a download that was slower than one checkpoint never finished
 - [bug-download-stays-with-hanging-disk](bug-download-stays-with-hanging-disk.md): A snapshot download never left a follower whose disk hung.
@@ -229,7 +228,6 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-for-each-collects-rows](bug-for-each-collects-rows.md): After a write in the same transaction, `forEach` collected all rows on the heap.
 - [bug-foreign-half-of-endpoints](bug-foreign-half-of-endpoints.md): A client used a foreign cluster if half of its endpoints were foreign and the others were down.
 - [bug-format-with-restored-id](bug-format-with-restored-id.md): `format` accepted the id of a restored cluster, which could then start empty.
-- [bug-former-hosts-form-a-cluster](bug-former-hosts-form-a-cluster.md): Open: former hosts can form a second cluster after half of the voters moved at once, as can rolled-back disks with an old `members`.
 - [bug-former-hosts-supersede-current-disks](bug-former-hosts-supersede-current-disks.md): Running former hosts made intact current disks count as damaged, and the cluster then had no leader.
 - [bug-full-disk-after-restart](bug-full-disk-after-restart.md): Nodes that exited with a full disk stayed full after a restart
 - [bug-full-session-table-blocks-resolution](bug-full-session-table-blocks-resolution.md): An id without an outcome could not be resolved while the session table or its session was full.
@@ -264,7 +262,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-late-mount-resets-retention](bug-late-mount-resets-retention.md): A continuous backup whose volume was mounted during its start replaced the remembered retention with 7 days, and deleted older history.
 - [bug-late-write-of-busy-connection](bug-late-write-of-busy-connection.md): An etcd write of a client that keeps writing committed after its timeout and undid a later delete.
 - [bug-leader-with-hanging-read](bug-leader-with-hanging-read.md): A leader whose disk hung kept leading while a follower needed entries from that disk, and all commits stopped.
-- [bug-lineage-overflow](bug-lineage-overflow.md): Open: 64 starts without a leader can make an intact disk count as damaged.
+- [bug-leaderless-learners-and-starts](bug-leaderless-learners-and-starts.md): A majority of intact voters elected no leader, beside two learners or after 64 starts.
 - [bug-learner-reports-ready](bug-learner-reports-ready.md): A learner's `/readyz` was 200, and a removed follower claimed that the cluster had no leader.
 - [bug-list-indexes-not-validated](bug-list-indexes-not-validated.md): A transaction that listed the indexes, or caught a query's failure, committed although the indexes had changed.
 - [bug-listed-indexes-share-arrays](bug-listed-indexes-share-arrays.md): `listIndexes()` on a mirror returned the arrays of the mirror's own catalog.
@@ -319,7 +317,6 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-revocation-during-revert](bug-revocation-during-revert.md): A running `revert --yes` restored grants after their revocation by index, also after the propagation barrier.
 - [bug-revocation-missing-from-backup](bug-revocation-missing-from-backup.md): A continuous backup could hold a commit but lack the identity revocation before it.
 - [bug-revoke-member-identity](bug-revoke-member-identity.md): `identity revoke` accepted the identity of a voter that was down, which then could not rejoin.
-- [bug-running-learners-block-election](bug-running-learners-block-election.md): Two running learners with longer logs kept a bare majority of the voters from electing a leader.
 - [bug-scan-conflicts-with-prefix-deletion](bug-scan-conflicts-with-prefix-deletion.md): A transaction that scanned from the first key conflicted with every prefix deletion.
 - [bug-server-early-signal](bug-server-early-signal.md): `server` exited with 1 and `CLOSED` on a SIGTERM while it parsed its options.
 - [bug-session-outcomes-unbounded](bug-session-outcomes-unbounded.md): The outcomes of closed clients grew until no node could download a checkpoint, and then until every checkpoint failed and filled the disk.
@@ -335,7 +332,6 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-stop-checks-miss-indirectly-configured-node](bug-stop-checks-miss-indirectly-configured-node.md): `safe-to-stop` missed a stopped node that only the configuration of a running non-member listed.
 - [bug-stop-checks-refuse-moved-leader](bug-stop-checks-refuse-moved-leader.md): `safe-to-stop` and `member remove` refused a healthy leader that had moved to a new endpoint.
 - [bug-stop-with-stalled-disk](bug-stop-with-stalled-disk.md): A node with a stalled disk never exited after SIGTERM.
-- [bug-stopped-learners-block-election](bug-stopped-learners-block-election.md): Two learners, left by `member add` commands that timed out, kept three of five voters from electing a leader, and `safe-to-stop` approved.
 - [bug-stopped-voters-keep-disk-quota](bug-stopped-voters-keep-disk-quota.md): Two voters that stopped at the disk quota blocked all inserts, even into an empty store
 - [bug-stream-ends-on-healthy-cluster](bug-stream-ends-on-healthy-cluster.md): A watch or a continuous backup ended with an old error, or with a timeout that its own reader had caused.
 - [bug-stream-former-endpoint](bug-stream-former-endpoint.md): A former endpoint that another cluster reused ended a watch and a continuous backup.
@@ -344,6 +340,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-timed-out-id-expires](bug-timed-out-id-expires.md): An id that `orTimeout` reported as unknown resolved to `OUTCOME_EXPIRED` within minutes instead of 24 hours.
 - [bug-transaction-start-error-loses-id](bug-transaction-start-error-loses-id.md): If the start of a bulk commit threw an `OutOfMemoryError`, `getUnresolvedTransactionIds()` omitted a commit that could still be saved.
 - [bug-transfer-to-partitioned-voter](bug-transfer-to-partitioned-voter.md): `transfer-leadership` to a voter that reached no majority left the cluster without a leader until its timeout.
+- [bug-two-clusters-with-one-id](bug-two-clusters-with-one-id.md): Copies of the data directories formed a second cluster with the same id, and one of its disks stopped the original.
 - [bug-tsv-export-has-commas](bug-tsv-export-has-commas.md): `export x.tsv` wrote commas.
 - [bug-tutorial-revocation-at-quota](bug-tutorial-revocation-at-quota.md): The tutorial's `revokeUser` failed at a quota.
 - [bug-two-common-names](bug-two-common-names.md): A certificate with the subject `CN=alice,CN=Users,...` got the name `Users`, so revoking `alice` had no effect.

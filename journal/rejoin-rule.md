@@ -152,7 +152,7 @@ and cannot know that. It is not ready, because that takes a read that a majority
 | Seeds 7969, 47218 and 4306843 at the parents of those commits | All three fail again. |
 | The same, with only a resumed process counted as lost until it has completed a new read, which is the documented readiness | All three pass, so the harness's global knowledge is not needed. |
 | 20,000 seeds of random faults from 9000000, on 0.5.0 with the former budget | No safety invariant fails. In 9004023 and 9009549, a damaged majority elects no leader; both pass under the readiness rule. |
-| The same seeds under the readiness rule | Only 9003382 fails, as under the other budgets: [another bug](bug-lineage-overflow.md). |
+| The same seeds under the readiness rule | Only 9003382 fails, as under the other budgets: [another bug](bug-leaderless-learners-and-starts.md). |
 
 Two reservations. "No invariant changed" is inexact: `DurableCommits` counts a lost node as having every entry, so it became weaker for such a host. And the simulation
 runs one process of a node id at a time, so only scenarios such as those of `ElectionLimitsTest` cover a former host beside the current one.
