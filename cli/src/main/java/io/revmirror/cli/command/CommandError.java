@@ -5,6 +5,7 @@ import io.revmirror.client.OutcomeUnknownException;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.server.consensus.DigestMismatchException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.SocketException;
@@ -39,6 +40,7 @@ record CommandError(ErrorCode error, String message, @Nullable String transactio
           new CommandError(e.getCode(), message, e.getTransactionId().toString());
       case RevmirrorException e -> new CommandError(e.getCode(), message);
       case CommandException e -> new CommandError(e.getCode(), message);
+      case DigestMismatchException _ -> new CommandError(ErrorCode.DIGEST_MISMATCH, message);
       case MalformedDataException _ -> new CommandError(ErrorCode.CORRUPT_DATA, message);
       case IllegalArgumentException _ -> new CommandError(ErrorCode.INVALID_REQUEST, message);
       case NoSuchFileException _ ->

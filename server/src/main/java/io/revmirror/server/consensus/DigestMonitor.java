@@ -58,13 +58,12 @@ public final class DigestMonitor {
     pendingReports.putIfAbsent(peerId, heartbeat);
   }
 
-  /** Throws {@link IllegalStateException} if this replica differs from a majority. */
+  /** Throws {@link DigestMismatchException} if this replica differs from a majority. */
   void compareDigests(Membership membership) {
     pendingReports.entrySet().removeIf(report -> tryCompare(report.getKey(), report.getValue()));
     divergentNodeIds.removeIf(id -> membership.findMember(id) == null);
     if (!divergentNodeIds.isEmpty() && membership.hasMajority(divergentNodeIds::contains)) {
-      throw new IllegalStateException(
-          "DIGEST_MISMATCH: the data of node %d differs from that of nodes %s; restart it with an empty data directory"
+      throw new DigestMismatchException("the data of node %d differs from that of nodes %s; restart it with an empty data directory"
               .formatted(nodeId, divergentNodeIds));
     }
   }

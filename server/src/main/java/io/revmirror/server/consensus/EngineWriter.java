@@ -157,8 +157,7 @@ final class EngineWriter {
     EngineView view = engine.getWriterView();
     if (batch.getBaseRevision() == view.getRevision()
         && batch.getBaseHistoryHash() != view.getHistoryHash()) {
-      throw new IllegalStateException(
-          "DIGEST_MISMATCH: the data of this node differs from the leader's at revision %d; if a majority runs without it, restart it with an empty data directory"
+      throw new DigestMismatchException("the data of this node differs from the leader's at revision %d; if a majority runs without it, restart it with an empty data directory"
               .formatted(view.getRevision()));
     }
   }

@@ -28,7 +28,7 @@ class DigestMonitorTest {
   void failsWhenAMajorityDiffers() {
     monitor.restartAt(10, 999);
     compareReport(2, 10, 100);
-    assertThatThrownBy(() -> compareReport(3, 10, 100)).hasMessageContaining("DIGEST_MISMATCH");
+    assertThatThrownBy(() -> compareReport(3, 10, 100)).isInstanceOf(DigestMismatchException.class);
   }
 
   @Test

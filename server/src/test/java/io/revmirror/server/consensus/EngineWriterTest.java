@@ -92,7 +92,7 @@ class EngineWriterTest {
     writer.flush();
     runTasks();
 
-    assertThat(failures).singleElement().asString().contains("DIGEST_MISMATCH");
+    assertThat(failures).singleElement().isInstanceOf(DigestMismatchException.class);
   }
 
   @Test

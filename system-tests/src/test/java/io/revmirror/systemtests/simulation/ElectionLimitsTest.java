@@ -15,6 +15,7 @@ import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.cluster.Member;
 import io.revmirror.server.NodeConfig;
 import io.revmirror.server.StoreNode;
+import io.revmirror.server.consensus.DigestMismatchException;
 import io.revmirror.testkit.ApplicationThread;
 import io.revmirror.testkit.Machine;
 import io.revmirror.testkit.SimulatedProcess;
@@ -96,7 +97,7 @@ class ElectionLimitsTest {
     assertThat(fleet.getNode(3).getTermination())
         .failsWithin(Duration.ZERO)
         .withThrowableThat()
-        .withMessageContaining("DIGEST_MISMATCH");
+        .withRootCauseInstanceOf(DigestMismatchException.class);
     fleet.scheduler.runUntilDone(admin.revokeIdentity("original", TIMEOUT));
   }
 
