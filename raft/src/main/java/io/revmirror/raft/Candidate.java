@@ -31,9 +31,7 @@ final class Candidate implements Role {
     this.context = context;
     this.previousBallot = previousBallot;
     if (kind != VoteKind.PRE_VOTE) {
-      long lastLogTerm = context.log().getLastPosition().term();
-      context.advanceTerm(
-          context.coldStart().drawNextTerm(context.getTerm(), lastLogTerm, kind, context.random()));
+      context.advanceTerm(context.getTerm() + 1);
       if (kind == VoteKind.COLD_START) {
         context.state().tryColdStartVote(context.getNodeId());
       } else {

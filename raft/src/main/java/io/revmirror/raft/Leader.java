@@ -42,7 +42,7 @@ final class Leader implements Role {
         context.state().isVerified()
             ? appendEntry(EntryType.NO_OP, new byte[0])
             : appendMembership(
-                context.coldStart().createFirstMembership(coldStartVotes, log.getMembership()));
+                log.getMembership().withIncarnations(coldStartVotes.getIncarnationsById()));
     context.state().markVerified();
     context.onLeaderFound();
     followers.updateMembers();

@@ -122,26 +122,9 @@ record RaftContext(
         && lastPosition.compareTo(log.getLastPosition()) >= 0;
   }
 
-  /**
-   * Returns whether a peer's log continues a history that a vouch has abandoned. The peer was
-   * absent from the vouch that this node's log follows and has not been admitted since, and its log
-   * follows another vouch in which this disk had no part. Its higher term does not make it current.
-   */
-  boolean isAbandonedLog(int peerId, LogPosition lastPosition, long loggedIncarnation) {
-    Membership membership = getMembership();
-    boolean isKnown =
-        membership.findMember(peerId) != null
-            || membership.leavingId() == peerId
-            || membership.removedIds().contains(peerId);
-    return isKnown
-        && membership.getIncarnation(peerId) == Membership.NO_INCARNATION
-        && !state.isInLineage(loggedIncarnation)
-        && VouchTerms.isOfHigherVouch(lastPosition.term(), log.getLastPosition().term());
-  }
-
   /** Ends everything that applies only while the cluster has no leader. */
   void onLeaderFound() {
     timeouts.resetBackoff();
-    coldStart.reset();
+    coldStart.clearUnreachableIds();
   }
 }

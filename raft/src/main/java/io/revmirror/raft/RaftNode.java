@@ -15,7 +15,6 @@ import io.revmirror.raft.model.Member;
 import io.revmirror.raft.model.Membership;
 import io.revmirror.raft.model.RecoveredState;
 import io.revmirror.raft.model.SnapshotMetadata;
-import io.revmirror.raft.model.VouchedLog;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -114,9 +113,7 @@ public final class RaftNode {
    * again.
    */
   public void checkLineage(int peerId, LogPosition lastPosition, long loggedIncarnation) {
-    if (!isSuspended
-        && !context.isAbandonedLog(peerId, lastPosition, loggedIncarnation)
-        && context.checkLineage(peerId, lastPosition, loggedIncarnation)) {
+    if (!isSuspended && context.checkLineage(peerId, lastPosition, loggedIncarnation)) {
       role = new Follower(context);
     }
   }
@@ -300,7 +297,6 @@ public final class RaftNode {
    * other member and a membership change is possible. Call it periodically.
    */
   public void upgradeCluster(IntPredicate runsCurrentVersion) {
-
     if (role instanceof Leader leader && !getMembership().isUpgraded()) {
       new MembershipChanger(context, leader).upgradeCluster(runsCurrentVersion);
     }
@@ -397,39 +393,8 @@ public final class RaftNode {
     return requireLeader().getFollowers().isHealthy(id);
   }
 
-  /**
-   * Records an operator's statement that {@code absentIds} are stopped and that the other nodes'
-   * disks hold every committed entry. A cold start then proceeds without those nodes, and with any
-   * number of damaged disks. If the statement is false, committed entries are lost. Call it on
-   * every remaining node; it lasts until this node finds a leader, restarts or withdraws it.
-   *
-   * @param vouchedLog the {@link Membership#vouchedLog} if this node wins that cold start
-   * @throws RefusedException if a leader is active, or no majority of voters would remain
-   */
-  public void vouch(List<Integer> absentIds, long currentTimeMillis, VouchedLog vouchedLog) {
-    requireNoActiveLeader();
-    context.coldStart().vouch(absentIds, currentTimeMillis, vouchedLog, getMembership());
-  }
-
-  public long getLastLogTerm() {
-    return log.getLastPosition().term();
-  }
-
-  public void withdrawVouch() {
-    context.coldStart().withdrawVouch();
-  }
-
   public boolean hasActiveLeader() {
     return role.hasActiveLeader();
-  }
-
-  /** Throws {@link RefusedException} if a leader is active, so that a vouch has no use. */
-  public void requireNoActiveLeader() {
-    if (hasActiveLeader()) {
-      throw new RefusedException(
-          RefusedException.Reason.INVALID_ARGUMENT,
-          "no cold start is pending: node " + getLeaderId() + " is the leader");
-    }
   }
 
   private Leader requireLeader() {

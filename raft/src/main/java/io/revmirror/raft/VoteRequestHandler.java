@@ -13,10 +13,7 @@ final class VoteRequestHandler {
   static void handleRequest(RaftContext context, Role role, int candidateId, VoteRequest request) {
     PersistentState state = context.state();
     boolean isTermCurrent = request.term() == state.getTerm();
-    boolean isLogCurrent =
-        request.lastPosition().compareTo(context.log().getLastPosition()) >= 0
-            && !context.isAbandonedLog(
-                candidateId, request.lastPosition(), request.recipientIncarnation());
+    boolean isLogCurrent = request.lastPosition().compareTo(context.log().getLastPosition()) >= 0;
     if (isTermCurrent
         && !isLogCurrent
         && request.kind() == VoteKind.MAJORITY

@@ -1,19 +1,14 @@
 package io.revmirror.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.revmirror.raft.message.VoteRequest;
 import io.revmirror.raft.message.VoteResponse;
-import io.revmirror.raft.model.VouchedLog;
 import io.revmirror.raft.simulation.Cluster;
 import io.revmirror.raft.simulation.DiskImage;
 import io.revmirror.raft.simulation.SimulatedNetwork;
 import io.revmirror.raft.simulation.SimulatedNode;
-import java.time.Instant;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -32,50 +27,29 @@ class ColdStartTest {
   }
 
   @Test
-  void waitsForAMissingMemberUntilAnOperatorVouches() {
+  void waitsForAMissingMember() {
     long index = cluster.commitCommand();
     rebootOnly(1, 2);
     assertNoLeader();
     assertThat(cluster.getRaft(1).getStatus().unreachableIds()).containsExactly(3);
-    assertThatThrownBy(() -> cluster.getRaft(1).vouch(List.of(2, 3), 0, VouchedLog.NONE))
-        .hasMessageContaining("majority");
-    cluster.getRaft(1).vouch(List.of(3), 0, VouchedLog.NONE);
-    cluster.getRaft(2).vouch(List.of(3), 0, VouchedLog.NONE);
+    cluster.getNode(3).start();
     assertThat(cluster.commitCommand()).isGreaterThan(index);
-    assertThatThrownBy(() -> cluster.getRaft(1).vouch(List.of(3), 0, VouchedLog.NONE))
-        .hasMessageContaining("no cold start");
   }
 
   @Test
-  void damagedMajorityWaitsUntilAnOperatorVouches() {
-    long index = cluster.commitCommand();
+  void damagedMajorityElectsNoLeader() {
+    cluster.commitCommand();
     cluster.waitForConvergence();
     cluster.getNode(1).replaceDisk(new DiskImage());
     cluster.getNode(2).replaceDisk(new DiskImage());
     rebootOnly(1, 2, 3);
     assertNoLeader();
-    cluster.getNodes().forEach(node -> node.getRaft().vouch(List.of(), 0, VouchedLog.NONE));
-    assertThat(cluster.commitCommand()).isGreaterThan(index);
-  }
-
-  @Test
-  void vouchedTermsRiseWithTheClockAndDifferWithoutIt() {
-    Random random = new Random(1);
-    long timeMillis = Instant.parse("2026-01-01T01:00:00Z").toEpochMilli();
-    long term = VouchTerms.drawTerm(7, timeMillis, random);
-    assertThat(term / 10_000_000).isEqualTo(6000);
-    assertThat(VouchTerms.drawTerm(7, timeMillis, random)).isNotEqualTo(term);
-    assertThat(VouchTerms.drawTerm(7, timeMillis + 1000, random) / 10_000_000).isEqualTo(6001);
-    assertThat(VouchTerms.drawTerm(term, 0, random) / 10_000_000).isEqualTo(6100);
-    assertThat(VouchTerms.drawTerm(7, Long.MAX_VALUE, random) / 1_000_000_000)
-        .isEqualTo(1_000_000_000);
   }
 
   @Test
   void emptyDisksNeverFormACluster() {
     cluster.getNodes().forEach(node -> node.replaceDisk(new DiskImage()));
     rebootOnly(1, 2, 3);
-    cluster.getNodes().forEach(node -> node.getRaft().vouch(List.of(), 0, VouchedLog.NONE));
     assertNoLeader();
   }
 

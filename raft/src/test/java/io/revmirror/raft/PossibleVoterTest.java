@@ -3,7 +3,6 @@ package io.revmirror.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.raft.message.TimeoutNow;
-import io.revmirror.raft.model.VouchedLog;
 import io.revmirror.raft.simulation.Cluster;
 import io.revmirror.raft.simulation.DiskImage;
 import io.revmirror.raft.simulation.SimulatedNode;
@@ -54,15 +53,6 @@ class PossibleVoterTest {
     Cluster cluster = Cluster.createSettled(3, 1);
     restartWithUnknownNodes(cluster, 1, 2);
     cluster.getNode(4).start();
-
-    assertThat(cluster.waitForLeader().getId()).isIn(1, 2);
-  }
-
-  @Test
-  void vouchingEndsTheWait() {
-    Cluster cluster = Cluster.createSettled(3, 1);
-    restartWithUnknownNodes(cluster, 1, 2);
-    IntStream.of(1, 2).forEach(id -> cluster.getRaft(id).vouch(List.of(3, 4), 0, VouchedLog.NONE));
 
     assertThat(cluster.waitForLeader().getId()).isIn(1, 2);
   }

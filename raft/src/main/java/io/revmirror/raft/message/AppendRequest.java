@@ -27,7 +27,8 @@ public record AppendRequest(
     implements RaftMessage {
 
   public AppendRequest withoutFingerprint() {
-    return new AppendRequest(term, previous, entries, commitIndex, baseIndex, round, admission, null);
+    return new AppendRequest(
+        term, previous, entries, commitIndex, baseIndex, round, admission, null);
   }
 
   /** Makes {@code incarnation} verified once it has synced the leader's log up to {@code index}. */

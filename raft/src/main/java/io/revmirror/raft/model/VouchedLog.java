@@ -3,8 +3,10 @@ package io.revmirror.raft.model;
 import java.nio.ByteBuffer;
 
 /**
- * What the winner of a vouch knew about its log. It commits all of it, although a lost leader of a
- * term above {@code lastTerm} may have replaced the commits after {@code committedRevision}.
+ * What the winner of a {@code vouch} of 0.5.0 knew about its log. Only stored data has one, and a
+ * leader completes its skip of revisions. The winner committed its whole log, although a lost
+ * leader of a term above {@code lastTerm} may have replaced the commits after {@code
+ * committedRevision}.
  *
  * @param minRevision the revision that the state machine must reach before it accepts commits,
  *     because the vouch may have lost lower ones
@@ -32,13 +34,5 @@ public record VouchedLog(
     if (minRevision != 0) {
       buffer.putLong(committedRevision).putLong(lastTerm).put((byte) (hasIntactMajority ? 1 : 0));
     }
-  }
-
-  public VouchedLog withMinRevision(long newMinRevision) {
-    return new VouchedLog(newMinRevision, committedRevision, lastTerm, hasIntactMajority);
-  }
-
-  public VouchedLog withoutIntactMajority() {
-    return new VouchedLog(minRevision, committedRevision, lastTerm, false);
   }
 }

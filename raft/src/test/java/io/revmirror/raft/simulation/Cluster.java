@@ -59,8 +59,12 @@ public final class Cluster {
         new UniqueEntryPerPosition(),
         new DurableResponses(),
         new NoDivergentHistory(),
-        faultBudget);
-    invariants.addAll(createCommitInvariants());
+        faultBudget,
+        new IdenticalStateMachines(),
+        new DurableCommits(this),
+        new LinearizableReads(),
+        new VerifiedNodesAreCurrent(),
+        new VerifiedQuorums());
     LogWrite initialWrite = LogWrite.createInitial(membership);
     for (int count = 0; count < voterCount + learnerCount; count++) {
       SimulatedStorage storage = addEmptyNode().storage;
@@ -68,30 +72,6 @@ public final class Cluster {
       storage.executeSteps(storage.getPendingStepCount());
     }
     nodes.forEach(SimulatedNode::start);
-  }
-
-  private List<Invariant> createCommitInvariants() {
-    return List.of(
-        new IdenticalStateMachines(),
-        new DurableCommits(this),
-        new LinearizableReads(),
-        new VerifiedNodesAreCurrent(),
-        new VerifiedQuorums());
-  }
-
-  /** Restarts the invariants that remember commits, because a vouch may lose them. */
-  void acceptLostCommits() {
-    for (Invariant restarted : createCommitInvariants()) {
-      invariants.replaceAll(old -> old.getClass() == restarted.getClass() ? restarted : old);
-    }
-  }
-
-  /** Stops checking commits, because an absent node keeps those that a vouch loses. */
-  public void acceptAbandonedHistory() {
-    invariants.removeIf(NoDivergentHistory.class::isInstance);
-    for (Invariant removed : createCommitInvariants()) {
-      invariants.removeIf(removed.getClass()::isInstance);
-    }
   }
 
   /**

@@ -24,11 +24,6 @@ class RaftSimulationTest {
   }
 
   @Test
-  void keepsTheHistoryOfASecondVouchWhateverTheClock() {
-    runSeeds(seed -> new RepeatedVouchRun(seed).run());
-  }
-
-  @Test
   void keepsItsHistoryBesideDisksOfAClone() {
     runSeeds(seed -> new ClonedDiskRun(seed).run());
   }

@@ -63,7 +63,8 @@ public final class DigestMonitor {
     pendingReports.entrySet().removeIf(report -> tryCompare(report.getKey(), report.getValue()));
     divergentNodeIds.removeIf(id -> membership.findMember(id) == null);
     if (!divergentNodeIds.isEmpty() && membership.hasMajority(divergentNodeIds::contains)) {
-      throw new DigestMismatchException("the data of node %d differs from that of nodes %s; restart it with an empty data directory"
+      throw new DigestMismatchException(
+          "the data of node %d differs from that of nodes %s; restart it with an empty data directory"
               .formatted(nodeId, divergentNodeIds));
     }
   }

@@ -157,7 +157,8 @@ final class EngineWriter {
     EngineView view = engine.getWriterView();
     if (batch.getBaseRevision() == view.getRevision()
         && batch.getBaseHistoryHash() != view.getHistoryHash()) {
-      throw new DigestMismatchException("the data of this node differs from the leader's at revision %d; if a majority runs without it, restart it with an empty data directory"
+      throw new DigestMismatchException(
+          "the data of this node differs from the leader's at revision %d; if a majority runs without it, restart it with an empty data directory"
               .formatted(view.getRevision()));
     }
   }

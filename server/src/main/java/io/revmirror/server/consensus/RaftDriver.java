@@ -221,7 +221,8 @@ public final class RaftDriver {
     isDrainScheduled = false;
     raft.setDeliveryPaused(replica.isBacklogged());
     if (raft.hasDivergentHistory()) {
-      throw new DigestMismatchException("the log of node %d belongs to another history than the leader's, such as that of a copy of the cluster; restart it with an empty data directory"
+      throw new DigestMismatchException(
+          "the log of node %d belongs to another history than the leader's, such as that of a copy of the cluster; restart it with an empty data directory"
               .formatted(context.getNodeId()));
     }
     RaftOutput output = raft.drainOutput();

@@ -33,7 +33,10 @@ final class SuccessorSelector {
       attemptedIds.clear();
     }
     int id =
-        successorIds.stream().filter(other -> !attemptedIds.contains(other)).findFirst().orElseThrow();
+        successorIds.stream()
+            .filter(other -> !attemptedIds.contains(other))
+            .findFirst()
+            .orElseThrow();
     attemptedIds.add(id);
     return id;
   }

@@ -34,7 +34,8 @@ class StatusChecksTest {
     assertThatThrownBy(
             () -> StatusChecks.requireReady(status, StatusChecks.getLeaderStatus(status)))
         .hasMessageContaining("has applied revision 1267 of 5547");
-    assertThat(StatusChecks.requireSuccessorIds(status, StatusChecks.getLeaderStatus(status))).containsExactly(3);
+    assertThat(StatusChecks.requireSuccessorIds(status, StatusChecks.getLeaderStatus(status)))
+        .containsExactly(3);
   }
 
   @Test
