@@ -136,6 +136,12 @@ public final class CommitPipeline {
       return;
     }
     if (request instanceof CommitRequest commit) {
+      // A decision, even a rejection, would take a log entry.
+      Failure diskFull = pending.getWriteRestriction().checkLogSpace();
+      if (diskFull != null) {
+        receiver.accept(diskFull);
+        return;
+      }
       WriteOperation operation =
           new CommitOperation(commitContext, requester, commit, prepared, receiver);
       // An expensive retry may wait for its turn, so its retry lock must still be able to expire.
@@ -177,7 +183,12 @@ public final class CommitPipeline {
             pending,
             batcher,
             config.maxCommitBytes());
-    scheduler.enqueue(clientId, call);
+    Failure diskFull = pending.getWriteRestriction().checkLogSpace();
+    if (diskFull != null && clientId != ADMIN_CLIENT_ID) {
+      call.refuse(diskFull);
+    } else {
+      scheduler.enqueue(clientId, call);
+    }
     return call.getFuture();
   }
 

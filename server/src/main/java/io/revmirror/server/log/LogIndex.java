@@ -23,6 +23,7 @@ public final class LogIndex {
   private static final class Segment {
     private final long number;
     private long fileBytes;
+    private long writtenBytes;
     private long lastIndex;
 
     private Segment(long number) {
@@ -59,6 +60,11 @@ public final class LogIndex {
 
   public synchronized long getFileBytes() {
     return segments.stream().mapToLong(segment -> segment.fileBytes).sum();
+  }
+
+  /** Returns the part of {@link #getFileBytes} that the last segment has yet to fill. */
+  public synchronized long getUnwrittenBytes() {
+    return segments.isEmpty() ? 0 : segments.getLast().fileBytes - segments.getLast().writtenBytes;
   }
 
   /** Returns the size of the segments that a compaction through {@code throughIndex} keeps. */
@@ -138,6 +144,7 @@ public final class LogIndex {
       segments.add(new Segment(segmentNumber));
     }
     segments.getLast().fileBytes = Math.max(fileBytes, fileOffset + groupBytes);
+    segments.getLast().writtenBytes = fileOffset + groupBytes;
     segments.getLast().lastIndex = lastIndex;
     if (!group.entries().isEmpty()) {
       Extent extent =

@@ -16,11 +16,9 @@ import io.revmirror.server.validation.WriteRestriction;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
@@ -45,12 +43,12 @@ public final class QuotaMonitor {
   private final Supplier<Engine> engineSupplier;
   private final EventLoop coreLoop;
   private final SortedMap<Integer, QuotaStatus> reports = new TreeMap<>();
-  private final Map<Integer, Long> availableDiskBytesByNode = new HashMap<>();
+  private final Map<Integer, QuotaDetails> detailsByNode = new HashMap<>();
   private final Map<Integer, Long> lastLogIndexByPeer = new HashMap<>();
-  private final Set<Integer> overdueCheckpointNodeIds = new HashSet<>();
   private final VoterMemoryQuotas memoryQuotas = new VoterMemoryQuotas();
   private List<MemoryQuota> savedMemoryQuotas;
   private boolean isSaving;
+  private boolean isCheckpointOverdue;
   private Quotas quotas;
   private WriteRestriction restriction = WriteRestriction.NONE;
   private boolean wasRestricted;
@@ -90,9 +88,8 @@ public final class QuotaMonitor {
   }
 
   public void onDetails(int peerId, QuotaDetails details) {
-    availableDiskBytesByNode.put(peerId, details.availableDiskBytes());
+    detailsByNode.put(peerId, details);
     memoryQuotas.addMissingQuotas(details.memoryQuotas());
-    setCheckpointOverdue(peerId, details.isCheckpointOverdue());
   }
 
   /** Returns the details for peers, unless this node knows no limit. */
@@ -100,11 +97,7 @@ public final class QuotaMonitor {
     List<MemoryQuota> limitedQuotas = memoryQuotas.listLimitedQuotas();
     return limitedQuotas.isEmpty() && quotas.equals(Quotas.UNLIMITED)
         ? Optional.empty()
-        : Optional.of(
-            new QuotaDetails(
-                quotas.availableDiskBytes(),
-                limitedQuotas,
-                overdueCheckpointNodeIds.contains(nodeId)));
+        : Optional.of(createDetails(limitedQuotas));
   }
 
   /** Returns what this node refuses while it leads. */
@@ -116,8 +109,8 @@ public final class QuotaMonitor {
     engineSupplier.get().setMaxRetainedBytes(quotas.memoryBytes() / 4);
     QuotaStatus status = createStatus();
     onReport(nodeId, status);
-    availableDiskBytesByNode.put(nodeId, quotas.availableDiskBytes());
-    setCheckpointOverdue(nodeId, storage.checkOverdueCheckpoint());
+    isCheckpointOverdue = storage.checkOverdueCheckpoint();
+    detailsByNode.put(nodeId, createDetails(List.of()));
     reports.keySet().removeIf(id -> !membership.isVoter(id));
     memoryQuotas.retainVoters(membership);
     restriction =
@@ -125,8 +118,7 @@ public final class QuotaMonitor {
             status.memoryUsedBytes(),
             createEffectiveReports(),
             memoryQuotas.getQuotasByNode(),
-            availableDiskBytesByNode,
-            overdueCheckpointNodeIds,
+            detailsByNode,
             membership,
             id -> id == nodeId || isPeerConnected.test(id));
   }
@@ -158,18 +150,19 @@ public final class QuotaMonitor {
             lastLogIndexByPeer.getOrDefault(id, baseIndex) < baseIndex
                 ? QuotaRules.predictStatusAfterDownload(
                     report,
-                    availableDiskBytesByNode.getOrDefault(id, 0L),
+                    QuotaRules.getAvailableBytes(detailsByNode.get(id)),
                     storage.getCatchUpBytes())
                 : report);
     return effectiveReports;
   }
 
-  private void setCheckpointOverdue(int reportingNodeId, boolean isOverdue) {
-    if (isOverdue) {
-      overdueCheckpointNodeIds.add(reportingNodeId);
-    } else {
-      overdueCheckpointNodeIds.remove(reportingNodeId);
-    }
+  private QuotaDetails createDetails(List<MemoryQuota> relayedQuotas) {
+    long occupiedBytes = storage.getDiskBytes() - storage.getLogIndex().getUnwrittenBytes();
+    return new QuotaDetails(
+        quotas.availableDiskBytes(),
+        relayedQuotas,
+        isCheckpointOverdue,
+        QuotaRules.computeFreeBytes(quotas.availableDiskBytes(), occupiedBytes));
   }
 
   private void applyQuotas(Quotas measured) {

@@ -1,14 +1,17 @@
 package io.revmirror.server.quota;
 
+import static java.util.Objects.requireNonNullElse;
+
+import io.revmirror.protocol.cluster.QuotaDetails;
 import io.revmirror.protocol.cluster.QuotaStatus;
 import io.revmirror.raft.model.Membership;
 import io.revmirror.server.validation.WriteRestriction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** Decides from the reports of the voters which writes the leader refuses. */
 final class QuotaRules {
@@ -26,15 +29,13 @@ final class QuotaRules {
    * @param memoryUsedBytes the leader's use, which every voter reaches once it has caught up
    * @param reports the last report of each voter, also of one that is down
    * @param memoryQuotas the last known quota of each voter, also of one without a report
-   * @param availableDiskBytes {@link Quotas#availableDiskBytes} of each voter that reports it
-   * @param overdueCheckpointNodeIds the nodes whose log waits for an overdue checkpoint
+   * @param detailsByNode the last details of each node that knows a limit
    */
   static WriteRestriction selectRestriction(
       long memoryUsedBytes,
       SortedMap<Integer, QuotaStatus> reports,
       SortedMap<Integer, Long> memoryQuotas,
-      Map<Integer, Long> availableDiskBytes,
-      Set<Integer> overdueCheckpointNodeIds,
+      Map<Integer, QuotaDetails> detailsByNode,
       Membership membership,
       IntPredicate isConnected) {
     long headroomBytes = Long.MAX_VALUE;
@@ -56,23 +57,18 @@ final class QuotaRules {
       // A node that is down cannot report that deletes have made room.
       if (isConnected.test(report.getKey())) {
         QuotaStatus status = report.getValue();
+        QuotaDetails details = detailsByNode.get(report.getKey());
         long limitBytes = status.diskQuotaBytes();
         if (status.diskUsedBytes() >= limitBytes) {
           diskCause = describeQuota("disk", report.getKey(), status.diskUsedBytes(), limitBytes);
         }
         if (isSpaceLow && status.diskSpaceLow()) {
-          limitBytes = Math.min(limitBytes, availableDiskBytes.getOrDefault(report.getKey(), 0L));
+          limitBytes = Math.min(limitBytes, getAvailableBytes(details));
         }
         headroomBytes = Math.min(headroomBytes, addHeadroom(limitBytes) - status.diskUsedBytes());
-        if (status.diskUsedBytes() >= limitBytes) {
-          isCheckpointOverdue |= overdueCheckpointNodeIds.contains(report.getKey());
-          long availableBytes =
-              availableDiskBytes.getOrDefault(report.getKey(), Quotas.UNLIMITED_BYTES);
-          if (status.diskUsedBytes() >= ALMOST_FULL_QUOTA_RATIO * availableBytes) {
-            // availableBytes is two fifths of the node's space.
-            freeDiskBytes =
-                Math.min(freeDiskBytes, availableBytes * 5 / 2 - status.diskUsedBytes());
-          }
+        if (details != null && status.diskUsedBytes() >= limitBytes) {
+          isCheckpointOverdue |= details.isCheckpointOverdue();
+          freeDiskBytes = Math.min(freeDiskBytes, findLogSpaceIfAlmostFull(status, details));
         }
       }
     }
@@ -133,6 +129,15 @@ final class QuotaRules {
         false);
   }
 
+  /** Returns what remains of a node's space, of which {@code availableDiskBytes} is two fifths. */
+  static long computeFreeBytes(long availableDiskBytes, long occupiedBytes) {
+    return Math.max(0, availableDiskBytes * 5 / 2 - occupiedBytes);
+  }
+
+  static long getAvailableBytes(@Nullable QuotaDetails details) {
+    return details == null ? 0 : details.availableDiskBytes();
+  }
+
   /** Returns the use at which the headroom above {@code quotaBytes} ends. */
   static long addHeadroom(long quotaBytes) {
     return quotaBytes + Math.clamp(MIN_HEADROOM_BYTES, quotaBytes / 32, quotaBytes / 2);
@@ -148,6 +153,15 @@ final class QuotaRules {
     return lowSpaceIds.stream().noneMatch(isConnected::test)
         || (lowSpaceIds.size() == 1
             && membership.hasMajority(id -> isConnected.test(id) && !lowSpaceIds.contains(id)));
+  }
+
+  private static long findLogSpaceIfAlmostFull(QuotaStatus status, QuotaDetails details) {
+    if (status.diskUsedBytes() < ALMOST_FULL_QUOTA_RATIO * details.availableDiskBytes()) {
+      return Long.MAX_VALUE;
+    }
+    return requireNonNullElse(
+        details.logSpaceBytes(),
+        computeFreeBytes(details.availableDiskBytes(), status.diskUsedBytes()));
   }
 
   private static String describeQuota(

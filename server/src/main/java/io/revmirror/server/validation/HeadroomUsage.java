@@ -23,24 +23,6 @@ final class HeadroomUsage {
   private final PrefixUsage overdueLogUsage = new PrefixUsage();
   private final PrefixUsage reserveUsage = new PrefixUsage();
   private int absentDeleteCount;
-  private long freeSpaceUsageBytes;
-
-  /**
-   * Counts a commit and returns true, unless the total would exceed half of what {@code freeBytes}
-   * leaves beside the limits for small commits. That also holds the log within an outdated {@code
-   * freeBytes}, which includes none of the counted commits.
-   */
-  boolean tryUseFreeSpace(long logBytes, long freeBytes) {
-    if (freeSpaceUsageBytes + logBytes > (freeBytes - MAX_OVERDUE_LOG_BYTES - RESERVE_BYTES) / 2) {
-      return false;
-    }
-    freeSpaceUsageBytes += logBytes;
-    return true;
-  }
-
-  void clearFreeSpaceUsage() {
-    freeSpaceUsageBytes = 0;
-  }
 
   /** Counts a commit while a checkpoint is overdue, and returns true unless it exceeds a limit. */
   boolean tryAddLogBytes(byte[] key, long logBytes) {

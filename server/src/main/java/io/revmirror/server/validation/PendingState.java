@@ -53,6 +53,7 @@ public final class PendingState {
   private List<String> revokedNames = List.of();
   private List<SkippedRange> skippedRanges = List.of();
   private final HeadroomUsage headroomUsage = new HeadroomUsage();
+  private final FreeSpaceBudget freeSpace = new FreeSpaceBudget();
   private WriteRestriction writeRestriction = WriteRestriction.NONE;
 
   /** Starts from {@code engine}, which must have published every committed batch. */
@@ -127,17 +128,15 @@ public final class PendingState {
     if (restriction.allowsGrowth()) {
       headroomUsage.clear();
     }
-    if (!restriction.isCheckpointOverdue() && !restriction.isDiskAlmostFull()) {
+    if (!restriction.isCheckpointOverdue()) {
       headroomUsage.clearLogBytes();
     }
-    if (restriction.hasHeadroom() && !restriction.isDiskAlmostFull()) {
-      headroomUsage.clearFreeSpaceUsage();
-    }
+    freeSpace.recordReport(restriction.freeDiskBytes());
   }
 
   /** Returns the error if the quotas refuse {@code commit}, and otherwise null. */
   public @Nullable CommitException checkQuotas(ChangeSet commit) {
-    return writeRestriction.checkCommit(commit, headroomUsage);
+    return writeRestriction.checkCommit(commit, headroomUsage, freeSpace);
   }
 
   public IndexCatalog getCatalog() {

@@ -1,6 +1,7 @@
 package io.revmirror.server.validation;
 
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Failure;
 import io.revmirror.server.index.IndexEntryChange;
 import org.jspecify.annotations.Nullable;
 
@@ -16,9 +17,8 @@ import org.jspecify.annotations.Nullable;
  *     log too, so only a bounded amount of small commits is accepted meanwhile.
  * @param hasReserve whether only the disk is limiting. The log of a bulk job can then take all
  *     headroom, so small updates that also delete a key have a bounded reserve of their own.
- * @param freeDiskBytes the least free space of a voter whose disk is almost full, or {@link
- *     Long#MAX_VALUE} if there is none. Once commits have logged their share of it, they are
- *     limited as for an overdue checkpoint.
+ * @param freeDiskBytes the least space for the log among the voters whose disk is almost full, or
+ *     {@link Long#MAX_VALUE} if there is none. {@link FreeSpaceBudget} divides it.
  */
 public record WriteRestriction(
     String cause,
@@ -30,6 +30,11 @@ public record WriteRestriction(
     long freeDiskBytes) {
   public static final WriteRestriction NONE =
       new WriteRestriction("", Long.MAX_VALUE, Integer.MAX_VALUE, Long.MAX_VALUE);
+
+  private static final Failure DISK_FULL =
+      new Failure(
+          ErrorCode.OVERLOADED,
+          "a node's disk has too little free space for this commit; free or add space there, or use smaller commits");
 
   /** About what a row occupies beyond its key and value. */
   private static final int ROW_OVERHEAD_BYTES = 48;
@@ -73,32 +78,42 @@ public record WriteRestriction(
     return headroomBytes > 0;
   }
 
-  boolean isDiskAlmostFull() {
-    return freeDiskBytes != Long.MAX_VALUE;
+  /** Returns the answer to every write if the log has no space even for refusals, or else null. */
+  public @Nullable Failure checkLogSpace() {
+    return freeDiskBytes < FreeSpaceBudget.MIN_FREE_BYTES ? DISK_FULL : null;
   }
 
-  /** Returns the error if {@code commit} is refused, and otherwise null. */
-  @Nullable CommitException checkCommit(ChangeSet commit, HeadroomUsage usage) {
+  /** Returns the error if {@code commit} is refused, and otherwise counts it and returns null. */
+  @Nullable CommitException checkCommit(
+      ChangeSet commit, HeadroomUsage usage, FreeSpaceBudget freeSpace) {
     if (cause.isEmpty()) {
       return null;
     }
     if (commit.rowChanges().isEmpty()) {
-      if (!allowsGrowth() && commit.catalogChange().stored() != null) {
-        return new CommitException(ErrorCode.QUOTA_EXCEEDED, cause);
-      }
-      return null;
+      return !allowsGrowth() && commit.catalogChange().stored() != null
+          ? new CommitException(ErrorCode.QUOTA_EXCEEDED, cause)
+          : null;
     }
     Growth growth = measureGrowth(commit);
+    byte[] firstKey = commit.rowChanges().getFirst().key();
     if (!isAllowed(commit, growth, usage)) {
       if (!tryUseReserve(commit, growth, usage)) {
         return new CommitException(ErrorCode.QUOTA_EXCEEDED, cause);
       }
-    } else if ((isCheckpointOverdue || !tryUseFreeSpace(commit, usage))
-        && !usage.tryAddLogBytes(commit.rowChanges().getFirst().key(), estimateLogBytes(commit))
+    } else if (isCheckpointOverdue
+        && !usage.tryAddLogBytes(firstKey, estimateLogBytes(commit))
         && !tryUseReserve(commit, growth, usage)) {
       return new CommitException(
           ErrorCode.OVERLOADED,
           "the log exceeds the disk quota until a checkpoint is written; retry after a delay");
+    }
+    if (freeDiskBytes != Long.MAX_VALUE) {
+      long logBytes =
+          LOGGED_COMMIT_OVERHEAD_BYTES + estimateLogBytes(commit, LOGGED_DELETE_OVERHEAD_BYTES);
+      if (!freeSpace.canLog(firstKey, logBytes)) {
+        return new CommitException(DISK_FULL);
+      }
+      freeSpace.recordCommit(firstKey, logBytes);
     }
     return null;
   }
@@ -123,12 +138,6 @@ public record WriteRestriction(
         && growth.hasDelete()
         && putKey != null
         && usage.tryUseReserve(putKey, estimateLogBytes(commit));
-  }
-
-  private boolean tryUseFreeSpace(ChangeSet commit, HeadroomUsage usage) {
-    return usage.tryUseFreeSpace(
-        LOGGED_COMMIT_OVERHEAD_BYTES + estimateLogBytes(commit, LOGGED_DELETE_OVERHEAD_BYTES),
-        freeDiskBytes);
   }
 
   private static long estimateLogBytes(ChangeSet commit) {

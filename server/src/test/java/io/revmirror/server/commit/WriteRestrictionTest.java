@@ -3,14 +3,17 @@ package io.revmirror.server.commit;
 import static io.revmirror.protocol.ErrorCode.QUOTA_EXCEEDED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.revmirror.engine.ExpectedFailure;
+import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.commit.Write;
 import io.revmirror.server.validation.BackfillStep;
 import io.revmirror.server.validation.WriteRestriction;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -188,32 +191,64 @@ class WriteRestrictionTest {
   }
 
   @Test
-  void deletesStayWithinAnOutdatedReportOfFreeSpaceUntilHeadroomReturns() {
+  void deletesStayWithinAnOutdatedReportOfFreeSpaceUntilSpaceReturns() {
     String prefix = "job/" + "x".repeat(946);
     for (int jobCount = 0; jobCount < 2; jobCount++) {
-      // Each row logs about 1,000 bytes: 1 MiB of the free space, then 1 MiB of small commits.
-      for (int commitCount = 0; commitCount < 10; commitCount++) {
-        setFreeDiskBytes(6 << 20);
-        beginDeletion(prefix, 100).expectCommit();
+      setFreeDiskBytes(6 << 20);
+      // Each row logs about 1,000 bytes, and each smaller size of commit gets further.
+      long loggedBytes = 0;
+      for (int rowCount : new int[] {100, 50, 1}) {
+        int commitCount = deleteUntilRefused(prefix, rowCount, 6 << 20);
+        assertThat(commitCount).isPositive();
+        loggedBytes += 1000L * rowCount * commitCount;
       }
-      beginDeletion(prefix, 100).expectFailure(ErrorCode.OVERLOADED);
-      // The first of these still fits in the share of the free space.
-      for (int commitCount = 0; commitCount < 21; commitCount++) {
-        setFreeDiskBytes(6 << 20);
-        beginDeletion(prefix, 50).expectCommit();
-      }
-      beginDeletion(prefix, 50).expectFailure(ErrorCode.OVERLOADED);
+      assertThat(loggedBytes).isBetween(4L << 20, 6L << 20);
       beginInsert("revoked/" + jobCount).expectCommit();
+      beginDeletion("grants/ann/", 20).expectCommit();
       setDiskHeadroom(1, false);
     }
   }
 
   @Test
-  void smallDeletesStayWithinTheFreeSpace() {
-    setFreeDiskBytes(10_000);
-    TestTransaction deletion = beginDeletion("x".repeat(950), 50);
+  void reportedCommitsAreNotCountedTwice() {
+    String prefix = "job/" + "x".repeat(946);
+    for (long freeBytes = 12 << 20; freeBytes > 4 << 20; freeBytes -= 96_000) {
+      setFreeDiskBytes(freeBytes);
+      beginDeletion(prefix, 100).expectCommit();
+    }
+  }
 
-    ExpectedFailure.assertFails("Committed[", () -> deletion.expectFailure(ErrorCode.OVERLOADED));
+  @Test
+  void refusedBulkDeleteLeavesRoomForASmallOneUnderItsPrefix() {
+    String prefix = "job/" + "x".repeat(96);
+    var _ = deleteUntilRefused(prefix, 300, 4 << 20);
+
+    beginDeletion(prefix, 100).expectCommit();
+  }
+
+  @Test
+  void smallDeletesStayWithinTheFreeSpace() {
+    setFreeDiskBytes(300_000);
+
+    beginDeletion("x".repeat(950), 50).expectFailure(ErrorCode.OVERLOADED);
+    beginDeletion("x".repeat(950), 1).expectCommit();
+  }
+
+  @Test
+  void fullDiskRefusesWritesWithoutALogEntry() {
+    session.beginTransaction().putRow("a", "1").expectCommit();
+    ChangeBatch lastBatch = leader.getLastBatch();
+    setFreeDiskBytes(10_000);
+
+    session.beginTransaction().putRow("b", "1").expectFailure(ErrorCode.OVERLOADED);
+    session.beginTransaction().deleteRow("a").expectFailure(ErrorCode.OVERLOADED);
+    CompletableFuture<?> procedure = leader.getPipeline().submitProcedure(0, 0, _ -> true);
+    leader.commitAll();
+
+    assertThat(procedure.exceptionNow()).hasMessageContaining("free space");
+    assertThat(leader.getLastBatch()).isSameAs(lastBatch);
+    setFreeDiskBytes(1 << 20);
+    session.beginTransaction().deleteRow("a").expectCommit();
   }
 
   @Test
@@ -282,6 +317,19 @@ class WriteRestrictionTest {
         .getPipeline()
         .setWriteRestriction(
             new WriteRestriction("full", -1, Integer.MAX_VALUE, 1 << 20, false, true, freeBytes));
+  }
+
+  /** Returns how many commits succeed while every report shows {@code freeBytes}. */
+  private int deleteUntilRefused(String prefix, int rowCount, long freeBytes) {
+    for (int commitCount = 0; commitCount < 10_000; commitCount++) {
+      setFreeDiskBytes(freeBytes);
+      Message reply = beginDeletion(prefix, rowCount).call();
+      if (!(reply instanceof Committed)) {
+        TestTransaction.assertFailure(reply, ErrorCode.OVERLOADED);
+        return commitCount;
+      }
+    }
+    throw new AssertionError("no delete of " + rowCount + " rows was refused");
   }
 
   private void setCheckpointOverdue(boolean isOverdue) {

@@ -2,10 +2,12 @@ package io.revmirror.server.quota;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.revmirror.protocol.cluster.QuotaDetails;
 import io.revmirror.protocol.cluster.QuotaStatus;
 import io.revmirror.raft.model.Member;
 import io.revmirror.raft.model.Membership;
 import io.revmirror.server.validation.WriteRestriction;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
@@ -121,6 +123,19 @@ class QuotaRulesTest {
     }
   }
 
+  /** Node 1 reports no space for its log, as under version 0.5.0, and the others 7 bytes. */
+  @Test
+  void leastLogSpaceOfAnAlmostFullDiskLimitsCommits() {
+    QuotaStatus full = new QuotaStatus(50, 100, ANY_ROW, 200, 100, true);
+
+    assertThat(selectRestriction(Set.of(), Map.of(1, 100L), full, full).freeDiskBytes())
+        .isEqualTo(50);
+    assertThat(selectRestriction(Set.of(), Map.of(1, 100L, 2, 100L), full, full).freeDiskBytes())
+        .isEqualTo(7);
+    assertThat(selectRestriction(Set.of(), Map.of(2, 101L), full, full).freeDiskBytes())
+        .isEqualTo(Long.MAX_VALUE);
+  }
+
   private static WriteRestriction selectRestriction(int disconnectedId, QuotaStatus... statuses) {
     return selectRestriction(Set.of(disconnectedId), Map.of(), statuses);
   }
@@ -137,9 +152,18 @@ class QuotaRulesTest {
       QuotaStatus... statuses) {
     SortedMap<Integer, QuotaStatus> reports = new TreeMap<>();
     SortedMap<Integer, Long> memoryQuotas = new TreeMap<>();
+    Map<Integer, QuotaDetails> details = new TreeMap<>();
     for (QuotaStatus status : statuses) {
       reports.put(reports.size() + 1, status);
-      memoryQuotas.put(reports.size(), status.memoryQuotaBytes());
+      int nodeId = reports.size();
+      memoryQuotas.put(nodeId, status.memoryQuotaBytes());
+      if (availableBytes.containsKey(nodeId) || overdueIds.contains(nodeId)) {
+        long nodeBytes = availableBytes.getOrDefault(nodeId, Quotas.UNLIMITED_BYTES);
+        Long logSpaceBytes = nodeId == 1 ? null : 7L;
+        details.put(
+            nodeId,
+            new QuotaDetails(nodeBytes, List.of(), overdueIds.contains(nodeId), logSpaceBytes));
+      }
     }
     Membership membership =
         Membership.of(
@@ -148,8 +172,7 @@ class QuotaRulesTest {
         50,
         reports,
         memoryQuotas,
-        availableBytes,
-        overdueIds,
+        details,
         membership,
         id -> !disconnectedIds.contains(id));
   }

@@ -12,7 +12,6 @@ import io.revmirror.client.StoreClient;
 import io.revmirror.client.UnavailableException;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.internal.admin.DefaultAdminClient;
-import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.engine.disk.SimulatedDisk;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.snapshot.SnapshotRequest;
@@ -26,6 +25,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -114,7 +114,7 @@ class OverdueCheckpointTest {
 
     Optional<ErrorCode> refusal = deleteBatches(batches);
 
-    ExpectedFailure.assertFails("OVERLOADED", () -> assertThat(refusal).isEmpty());
+    assertThat(refusal).isEmpty();
   }
 
   @Test
@@ -135,6 +135,30 @@ class OverdueCheckpointTest {
     assertThat(fleet.getNode(nodeId).isReady()).isTrue();
     assertThat(refusal).contains(ErrorCode.OVERLOADED);
     assertThat(deleteRows(KEYS.subList(0, 1))).isEmpty();
+  }
+
+  @Test
+  void smallDeletesAndRefusalsDoNotFillTheLastMebibyte() {
+    int nodeId = fleet.getFollowerIds().getLast();
+    followerProcess.setPoolPaused("checkpoint-writer", false);
+    List<List<byte[]>> batches = insertKeyBatches(25);
+    insertLargeRows();
+    assertThat(runWrites(this::compactHistory)).isEmpty();
+    assertThat(
+            fleet.scheduler.runUntil(
+                () -> followerDisk.getUsedBytes() < 54_000_000, SECONDS.toNanos(120)))
+        .isTrue();
+    limitFreeSpace(1 << 20);
+
+    List<Optional<ErrorCode>> results =
+        batches.stream()
+            .flatMap(List::stream)
+            .gather(Gatherers.windowFixed(10))
+            .map(this::deleteRows)
+            .toList();
+
+    assertThat(fleet.getNode(nodeId).isReady()).isTrue();
+    assertThat(results).contains(Optional.empty(), Optional.of(ErrorCode.OVERLOADED));
   }
 
   @Test

@@ -1,0 +1,48 @@
+package io.revmirror.server.validation;
+
+/**
+ * Keeps the log within the free space of an almost full disk, since a failed append stops a node.
+ *
+ * <p>A commit must fit, and must leave a reserve that grows with its own size and with what its key
+ * prefix has logged. A bulk job therefore stops before smaller commits do, and any one prefix before
+ * the others, so that a permission can still be revoked.
+ */
+final class FreeSpaceBudget {
+  /** No commit takes this, which is for sessions, refusals, elections and the file system. */
+  static final long MIN_FREE_BYTES = 256 << 10;
+
+  private static final long MAX_RESERVE_BYTES = 4 << 20;
+  private static final int RESERVE_BYTES_PER_COMMIT_BYTE = 7;
+  private static final int PREFIX_BYTES_PER_RESERVE_BYTE = 8;
+
+  private final PrefixUsage prefixUsage = new PrefixUsage();
+  private long reportedFreeBytes = Long.MAX_VALUE;
+
+  /** What commits have logged that {@code reportedFreeBytes} does not show yet. */
+  private long unreportedBytes;
+
+  /** Takes {@link WriteRestriction#freeDiskBytes}, which may be outdated. */
+  void recordReport(long freeBytes) {
+    if (freeBytes == Long.MAX_VALUE) {
+      prefixUsage.clear();
+      unreportedBytes = 0;
+    } else if (freeBytes < reportedFreeBytes) {
+      unreportedBytes = Math.max(0, unreportedBytes - (reportedFreeBytes - freeBytes));
+    }
+    reportedFreeBytes = freeBytes;
+  }
+
+  /** Returns whether a commit at {@code key} may log {@code logBytes}. */
+  boolean canLog(byte[] key, long logBytes) {
+    long reserveBytes =
+        RESERVE_BYTES_PER_COMMIT_BYTE * logBytes
+            + prefixUsage.getBytes(key) / PREFIX_BYTES_PER_RESERVE_BYTE;
+    return reportedFreeBytes - unreportedBytes - logBytes
+        >= MIN_FREE_BYTES + Math.min(reserveBytes, MAX_RESERVE_BYTES);
+  }
+
+  void recordCommit(byte[] key, long logBytes) {
+    prefixUsage.addBytes(key, logBytes);
+    unreportedBytes += logBytes;
+  }
+}
