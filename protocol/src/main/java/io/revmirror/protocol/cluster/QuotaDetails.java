@@ -17,7 +17,10 @@ import org.jspecify.annotations.Nullable;
  * @param logSpaceBytes what its log can still append, or null from a node of version 0.5.0
  */
 public record QuotaDetails(
-    long availableDiskBytes, List<MemoryQuota> memoryQuotas, boolean isCheckpointOverdue, @Nullable Long logSpaceBytes)
+    long availableDiskBytes,
+    List<MemoryQuota> memoryQuotas,
+    boolean isCheckpointOverdue,
+    @Nullable Long logSpaceBytes)
     implements VersionedMessage {
   /** The memory quota of one node. */
   public record MemoryQuota(int nodeId, long quotaBytes) {
@@ -32,8 +35,12 @@ public record QuotaDetails(
 
   public static QuotaDetails readFrom(ByteReader reader, WireVersion version) {
     return new QuotaDetails(
-        reader.readVarLong(), reader.readList(MemoryQuota::readFrom), reader.readBoolean(),
-        version.isAtLeast(WireVersion.V0_6_0) && reader.readBoolean() ? reader.readVarLong() : null);
+        reader.readVarLong(),
+        reader.readList(MemoryQuota::readFrom),
+        reader.readBoolean(),
+        version.isAtLeast(WireVersion.V0_6_0) && reader.readBoolean()
+            ? reader.readVarLong()
+            : null);
   }
 
   @Override

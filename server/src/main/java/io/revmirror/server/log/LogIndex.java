@@ -24,6 +24,7 @@ public final class LogIndex {
     private final long number;
     private long fileBytes;
     private long writtenBytes;
+    private boolean isAllocated = true;
     private long lastIndex;
 
     private Segment(long number) {
@@ -62,9 +63,17 @@ public final class LogIndex {
     return segments.stream().mapToLong(segment -> segment.fileBytes).sum();
   }
 
-  /** Returns the part of {@link #getFileBytes} that the last segment has yet to fill. */
+  /** Returns the part of {@link #getFileBytes} that takes no space, or that the log can fill. */
   public synchronized long getUnwrittenBytes() {
-    return segments.isEmpty() ? 0 : segments.getLast().fileBytes - segments.getLast().writtenBytes;
+    return segments.stream()
+        .filter(segment -> !segment.isAllocated || segment == segments.getLast())
+        .mapToLong(segment -> segment.fileBytes - segment.writtenBytes)
+        .sum();
+  }
+
+  /** Records that the last segment was not prewritten, so that its file has only its groups. */
+  synchronized void markLastSegmentUnallocated() {
+    segments.getLast().isAllocated = false;
   }
 
   /** Returns the size of the segments that a compaction through {@code throughIndex} keeps. */

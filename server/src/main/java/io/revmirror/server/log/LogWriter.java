@@ -34,6 +34,7 @@ final class LogWriter implements Closeable {
   private @Nullable DiskFile file;
   private long segmentNumber;
   private int capacityBytes;
+  private boolean isPrewritten;
   private long fileOffset;
 
   LogWriter(
@@ -123,6 +124,9 @@ final class LogWriter implements Closeable {
     target.write(fileOffset, buffer.getBuffer(), 0, buffer.getSize());
     target.sync();
     index.addGroup(group, segmentNumber, fileOffset, buffer.getSize(), capacityBytes);
+    if (fileOffset == 0 && !isPrewritten) {
+      index.markLastSegmentUnallocated();
+    }
     fileOffset += buffer.getSize();
   }
 
@@ -133,12 +137,13 @@ final class LogWriter implements Closeable {
     SegmentSource.NewSegment segment = segmentSource.takeSegment();
     segmentNumber = segment.number();
     capacityBytes = segment.capacityBytes();
+    isPrewritten = segment.isPrewritten();
     fileOffset = 0;
     file =
         directory
             .getDisk()
             .openForWriting(directory.getFilePath(DataDirectory.SEGMENT_PREFIX, segmentNumber));
-    if (!segment.isPrewritten()) {
+    if (!isPrewritten) {
       directory.sync();
     }
     return file;

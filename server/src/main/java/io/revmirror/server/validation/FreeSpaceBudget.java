@@ -4,8 +4,8 @@ package io.revmirror.server.validation;
  * Keeps the log within the free space of an almost full disk, since a failed append stops a node.
  *
  * <p>A commit must fit, and must leave a reserve that grows with its own size and with what its key
- * prefix has logged. A bulk job therefore stops before smaller commits do, and any one prefix before
- * the others, so that a permission can still be revoked.
+ * prefix has logged. A bulk job therefore stops before smaller commits do, and any one prefix
+ * before the others, so that a permission can still be revoked.
  */
 final class FreeSpaceBudget {
   /** No commit takes this, which is for sessions, refusals, elections and the file system. */

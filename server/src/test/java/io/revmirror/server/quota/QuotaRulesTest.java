@@ -169,11 +169,6 @@ class QuotaRulesTest {
         Membership.of(
             reports.keySet().stream().map(id -> new Member(id, "store:" + id, true)).toList());
     return QuotaRules.selectRestriction(
-        50,
-        reports,
-        memoryQuotas,
-        details,
-        membership,
-        id -> !disconnectedIds.contains(id));
+        50, reports, memoryQuotas, details, membership, id -> !disconnectedIds.contains(id));
   }
 }
