@@ -20,3 +20,6 @@
 | Four times the limit for a lone deletion of up to 32,768 rows | Chosen. The format and all readers already accept 8 MiB, and the default admits more row changes than that with short keys. |
 
 `etcdctl check perf` now passes on three nodes, and leaves no key. Its `--load m` writes 60,000 keys, or 17 MB, which no commit can hold.
+
+On three nodes that shared 4 cores, `etcdctl del --prefix` of 32,000 keys of 242 bytes took 1.7, 0.4 and 0.3 s. The slowest of 60 `etcdctl put` commands beside each took 836, 286 and 247 ms,
+against medians of 40 to 72 ms. Ten more such deletions caused no election.
