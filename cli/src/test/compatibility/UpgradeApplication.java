@@ -3,7 +3,9 @@ import io.revmirror.client.Client;
 import io.revmirror.client.CommitResult;
 import io.revmirror.client.Mirror;
 import io.revmirror.client.MirrorBuilder;
+import io.revmirror.client.ReadResult;
 import io.revmirror.client.RevmirrorException;
+import io.revmirror.client.Row;
 import io.revmirror.client.Snapshot;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.Table;
@@ -11,14 +13,22 @@ import io.revmirror.client.Transaction;
 import io.revmirror.protocol.security.TlsConfig;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 
 /**
  * The application of {@code rolling-upgrade}, compiled against either release. It commits until
- * the stop file exists, at least once, and then compares an index with the rows. Each result is a
- * line of JSON.
+ * the stop file exists, at least once, and then compares an index with the rows. Meanwhile other
+ * threads transfer amounts between accounts, and read their sum. Each result is a line of JSON.
  *
  * <p>Arguments: {@code NAME STOP_FILE store|mirror [CACHE_DIRECTORY]}.
  */
@@ -27,13 +37,30 @@ final class UpgradeApplication {
   private static final Table<String> ROWS = Table.ofStrings("rows/");
   private static final Table<String> COUNTERS = Table.ofStrings("counters/");
 
+  private static final Table<String> ACCOUNTS = Table.ofStrings("accounts/");
+  private static final int ACCOUNT_COUNT = 200;
+  private static final int TRANSFER_THREAD_COUNT = 4;
+  private static final Map<String, Object> COUNTS = new ConcurrentHashMap<>();
+  private static final AtomicLong SEEN_REVISION = new AtomicLong();
+  private static volatile boolean isStopped;
+
   public static void main(String[] arguments) throws InterruptedException {
     String name = arguments[0];
     try (Client client = connectClient(arguments)) {
+      List<Thread> threads = new ArrayList<>();
+      threads.add(startLoad("read", () -> checkBalances(client)));
+      for (int index = 0; index < TRANSFER_THREAD_COUNT; index++) {
+        threads.add(startLoad("transfer", () -> transferAmount(client)));
+      }
       for (int index = 0; index == 0 || !Files.exists(Path.of(arguments[1])); index++) {
         commitRow(client, name + "-" + index);
         Thread.sleep(20);
       }
+      isStopped = true;
+      for (Thread thread : threads) {
+        thread.join();
+      }
+      printJson(Map.of("load", COUNTS));
       compareIndexWithRows(client);
       if (client instanceof Mirror mirror) {
         printJson(
@@ -56,6 +83,52 @@ final class UpgradeApplication {
       builder.cacheDirectory(Path.of(arguments[3]));
     }
     return builder.connect();
+  }
+
+  /** Repeats {@code operation}, and counts its results and error codes. */
+  private static Thread startLoad(String name, Supplier<String> operation) {
+    return Thread.ofPlatform()
+        .start(
+            () -> {
+              while (!isStopped) {
+                String result;
+                try {
+                  result = operation.get();
+                } catch (RevmirrorException e) {
+                  result = e.getCode().name();
+                  System.err.println(Instant.now() + " " + name + ": " + e);
+                }
+                COUNTS.merge(name + " " + result, 1, (count, _) -> (int) count + 1);
+                LockSupport.parkNanos(2_000_000);
+              }
+            });
+  }
+
+  private static String transferAmount(Client client) {
+    int sourceIndex = ThreadLocalRandom.current().nextInt(ACCOUNT_COUNT);
+    CommitResult<?> commit =
+        client.write(
+            transaction -> {
+              addAmount(transaction, sourceIndex, -1);
+              addAmount(transaction, (sourceIndex + 1) % ACCOUNT_COUNT, 1);
+            });
+    SEEN_REVISION.accumulateAndGet(commit.revision(), Math::max);
+    return "ok";
+  }
+
+  private static void addAmount(Transaction transaction, int accountIndex, long amount) {
+    String key = Integer.toString(accountIndex);
+    long balance = Long.parseLong(transaction.get(ACCOUNTS, key).orElse("0"));
+    transaction.put(ACCOUNTS, key, Long.toString(balance + amount));
+  }
+
+  /** A read has no part of a transfer, and every revision that this process has seen. */
+  private static String checkBalances(Client client) {
+    long minRevision = SEEN_REVISION.get();
+    ReadResult<List<Row<String>>> read = client.read(view -> view.find(ACCOUNTS.selectAll()));
+    SEEN_REVISION.accumulateAndGet(read.revision(), Math::max);
+    long sum = read.value().stream().mapToLong(row -> Long.parseLong(row.value())).sum();
+    return sum == 0 && read.revision() >= minRevision ? "ok" : "WRONG";
   }
 
   private static void commitRow(Client client, String key) {
