@@ -36,6 +36,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -72,7 +73,7 @@ class DisasterRecoveryTest {
   }
 
   @Test
-  void runningMirrorFollowsARestoredCluster() throws IOException {
+  void onlyANewMirrorUsesARestoredCluster() throws IOException {
     Path backupFile = directory.resolve("backup");
     TransactionId savedId = mirror.put(ROWS, "other", "saved").transactionId();
     UUID clusterId =
@@ -82,26 +83,15 @@ class DisasterRecoveryTest {
 
     restoreNodes(clusterId, backupFile);
 
+    waitForRefusal(ErrorCode.CLUSTER_MISMATCH);
+    mirror.close();
+    mirror = Mirror.builder().endpoints(cluster.getEndpoints()).connect();
     waitForSavedValue();
     assertThat(mirror.put(ROWS, "key", "new").revision()).isGreaterThan(lostRevision);
     assertThatThrownBy(() -> mirror.resolveCommit(savedId))
         .isInstanceOfSatisfying(
             RevmirrorException.class,
             e -> assertThat(e.getCode()).isEqualTo(ErrorCode.OUTCOME_EXPIRED));
-  }
-
-  @Test
-  void blindWriteFollowsARestoreThatOmittedTheRevisionFloor() throws IOException {
-    Path backupFile = directory.resolve("backup");
-    UUID clusterId =
-        RestoredClusterId.generateId(
-            admin.backup(backupFile, TIMEOUT).join(), System.currentTimeMillis(), new Random(2));
-    long omittedRevision = mirror.put(ROWS, "key", "after the backup").revision();
-
-    restoreNodes(clusterId, backupFile);
-    await().atMost(TIMEOUT).until(() -> mirror.getStatistics().revision() > omittedRevision);
-
-    assertThat(mirror.put(ROWS, "key", "new").revision()).isGreaterThan(omittedRevision);
   }
 
   private void restoreNodes(UUID clusterId, Path backupFile) throws IOException {
@@ -140,27 +130,31 @@ class DisasterRecoveryTest {
   }
 
   @Test
-  void mirrorThatServedNoLostCommitFollowsARecoveredCluster() throws IOException {
+  void restartedProcessUsesARecoveredCluster() throws IOException {
     admin.compact(TIMEOUT).join();
     cluster.stopNode(1);
     IntStream.of(2, 3, 2).forEach(nodeId -> admin.transferLeadership(nodeId, TIMEOUT).join());
     mirror.put(ROWS, "key", "lost");
     mirror.close();
-    mirror =
-        Mirror.builder()
-            .endpoints(cluster.getEndpoints())
-            .revisionFloor(new RevisionFloor())
-            .connect();
     destroyDisks(2, 3);
     for (int nodeId = 1; nodeId <= 3; nodeId++) {
       cluster.startNode(nodeId).getService().join();
     }
     admin.recover(RecoveryOptions.ofAbsentIds(List.of())).join();
+    mirror = Mirror.builder().endpoints(cluster.getEndpoints()).start();
+    waitForRefusal(ErrorCode.HISTORY_MISMATCH);
+    mirror.close();
+
+    mirror =
+        Mirror.builder()
+            .endpoints(cluster.getEndpoints())
+            .revisionFloor(new RevisionFloor())
+            .connect();
     waitForSavedValue();
   }
 
   @Test
-  void mirrorDiscardsCommitsThatARecoveryLost() throws IOException {
+  void mirrorRefusesARecoveryThatLostItsCommit() throws IOException {
     admin.compact(TIMEOUT).join();
     cluster.stopNode(1);
     mirror.put(ROWS, "key", "lost");
@@ -170,9 +164,13 @@ class DisasterRecoveryTest {
     }
     admin.recover(RecoveryOptions.ofAbsentIds(List.of())).join();
 
-    await().atMost(TIMEOUT).until(() -> mirror.getStatistics().reloadCount() > 0);
-    assertThatThrownBy(() -> mirror.read(view -> view.get(ROWS, "key")))
-        .isInstanceOf(UnavailableException.class);
+    waitForRefusal(ErrorCode.HISTORY_MISMATCH);
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertFailsWith(
+                    ErrorCode.HISTORY_MISMATCH, () -> mirror.read(view -> view.get(ROWS, "key"))));
   }
 
   @Test
@@ -235,6 +233,22 @@ class DisasterRecoveryTest {
       cluster.stopNode(nodeId);
       Files.move(cluster.getDataDirectory(nodeId), directory.resolve("lost-" + nodeId));
     }
+  }
+
+  private void waitForRefusal(ErrorCode expectedCode) {
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertFailsWith(
+                    expectedCode, () -> mirror.readFresh(view -> view.get(ROWS, "key"))));
+    assertFailsWith(expectedCode, () -> mirror.put(ROWS, "key", "refused"));
+  }
+
+  private static void assertFailsWith(ErrorCode expectedCode, ThrowingCallable operation) {
+    assertThatThrownBy(operation)
+        .isInstanceOfSatisfying(
+            RevmirrorException.class, e -> assertThat(e.getCode()).isEqualTo(expectedCode));
   }
 
   private void waitForSavedValue() {

@@ -67,7 +67,7 @@ class MirrorTest {
                   view -> {
                     writer.delete(TEXT, "permission");
                     environment.advanceClock(Duration.ofSeconds(3));
-                    // A newer probe must not vouch for this view, which lacks the revision of that
+                    // A newer probe must not confirm this view, which lacks the revision of that
                     // probe.
                     mirror.waitUntilReady(TIMEOUT);
                     return view.get(TEXT, "permission");

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.revmirror.client.Client;
 import io.revmirror.client.Mirror;
+import io.revmirror.client.OutcomeUnknownException;
 import io.revmirror.client.RevisionFloor;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.StoreClient;
@@ -27,6 +28,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -120,14 +122,34 @@ class RecoveredRevisionTest extends RecoveryFixture {
   }
 
   @Test
-  void mirrorThatAppliedALostCommitWithoutReadingItReloadsAndCommits() throws IOException {
-    putThroughNewClient("lost");
+  void mirrorThatAppliedALostCommitIsRefusedWithoutHavingReadIt() throws IOException {
+    long lostRevision = putThroughNewClient("lost");
     recoverFromOldDisk();
     fleet.runInterval(3);
 
-    assertThat(readFreshValue()).contains("saved");
-    runTask(() -> mirror.put(ROWS, "key", "new"));
-    assertThat(readFreshValue()).contains("new");
+    assertLost(lostRevision, () -> mirror.readFresh(View::getRevision));
+    assertLost(lostRevision, () -> mirror.put(ROWS, "key", "refused"));
+    // The refused process must not block the barriers of others.
+    StoreClient client = connectClient();
+    long newRevision = putValue(client, "new");
+    assertThat(runTask(() -> catchThrowable(() -> client.waitForPropagation(newRevision))))
+        .isNull();
+  }
+
+  @Test
+  void clientThatExpectsThePredecessorUsesTheRecoveredCluster() throws IOException {
+    UUID formerId = waitForResult(fleet.getNode(1).getStatus()).clusterId();
+    recoverFromOldDisk();
+
+    StoreClient client =
+        runTask(
+            () ->
+                fleet
+                    .configureBuilder(StoreClient.builder(), process)
+                    .expectedClusterId(formerId)
+                    .connect());
+
+    assertThat(readValue(client)).contains("saved");
   }
 
   @Test
@@ -135,14 +157,18 @@ class RecoveredRevisionTest extends RecoveryFixture {
     long lostRevision = putThroughNewClient("lost");
     recoverFromOldDisk();
     fleet.runInterval(3);
+    Mirror restarted = fleet.configureBuilder(Mirror.builder(), process).start();
+    fleet.runInterval(2);
     TransactionOptions options = TransactionOptions.DEFAULT.withMinRevision(lostRevision);
 
-    for (Client client : List.of(connectClient(), mirror)) {
-      // The second round has a floor above the lost revision.
+    for (Client client : List.of(connectClient(), restarted)) {
+      // In the second round, the process has read a later revision.
       for (int round = 0; round < 2; round++) {
         assertLost(lostRevision, () -> client.waitForPropagation(lostRevision));
         assertLost(lostRevision, () -> client.readAtLeast(lostRevision, View::getRevision));
         assertLost(lostRevision, () -> client.transact(options, body -> body.get(ROWS, "key")));
+        assertLost(
+            lostRevision, () -> client.write(options, body -> body.put(ROWS, "key", "refused")));
         long revision =
             runTask(() -> client.readAtLeast(lostRevision - 1, View::getRevision).revision());
         assertThat(revision).isGreaterThan(lostRevision);
@@ -186,13 +212,19 @@ class RecoveredRevisionTest extends RecoveryFixture {
   }
 
   @Test
-  void lostCommitThatReturnsAfterAReadOfTheKeptHistoryRefusesTheProcess() throws IOException {
+  void lostCommitWhoseReplyFollowsAReadOfTheKeptHistoryIsNotReportedAsSaved() throws IOException {
     RevisionFloor floor = new RevisionFloor();
     Machine writerMachine = new Machine("writer", fleet.scheduler, fleet.network);
     SimulatedProcess writerProcess = writerMachine.startProcess();
     Mirror writer =
         fleet.configureBuilder(Mirror.builder(), writerProcess).revisionFloor(floor).start();
-    Mirror reader = fleet.configureBuilder(Mirror.builder(), process).revisionFloor(floor).start();
+    StoreClient reader =
+        runTask(
+            () ->
+                fleet
+                    .configureBuilder(StoreClient.builder(), process)
+                    .revisionFloor(floor)
+                    .connect());
     fleet.runInterval(1);
     writerProcess.setSendInterceptor(
         message -> {
@@ -211,15 +243,10 @@ class RecoveredRevisionTest extends RecoveryFixture {
         .contains("saved");
     assertThat(write).isNotDone();
 
-    long lostRevision = fleet.scheduler.runUntilDone(write);
+    Throwable failure = waitForResult(write.handle((_, error) -> error));
 
-    long newRevision = putThroughNewClient("new");
-    assertLost(lostRevision, () -> reader.read(view -> view.get(ROWS, "key")));
-    assertLost(lostRevision, () -> reader.readAtLeast(newRevision, View::getRevision));
-    assertLost(lostRevision, () -> reader.put(ROWS, "key", "refused"));
-    // The refused process must not block the barriers of others.
-    assertThat(runTask(() -> catchThrowable(() -> mirror.waitForPropagation(newRevision))))
-        .isNull();
+    assertThat(failure).hasCauseInstanceOf(OutcomeUnknownException.class);
+    assertThat(List.of(reader, writer)).map(this::readValue).containsOnly(Optional.of("saved"));
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -52,13 +53,13 @@ public final class SnapshotCache {
     return lastProgressNanos;
   }
 
-  /** Loads the cached copy of {@code clusterId}, if there is a usable one. Never fails. */
-  public CompletableFuture<Optional<CachedCopy>> readCopy(UUID clusterId) {
+  /** Loads the cached copy of one of {@code clusterIds}, if there is a usable one. Never fails. */
+  public CompletableFuture<Optional<CachedCopy>> readCopy(Set<UUID> clusterIds) {
     return DiskTasks.submitTask(workers, this::hasSnapshotFile)
         .thenCompose(
             exists ->
                 exists
-                    ? loadFile(clusterId)
+                    ? loadFile(clusterIds)
                         .thenApplyAsync(this::replayLog, workers)
                         .thenApply(Optional::of)
                     : CompletableFuture.completedFuture(Optional.<CachedCopy>empty()))
@@ -114,18 +115,18 @@ public final class SnapshotCache {
     }
   }
 
-  private CompletableFuture<Engine> loadFile(UUID clusterId) {
+  private CompletableFuture<Engine> loadFile(Set<UUID> clusterIds) {
     return DiskTasks.submitTask(workers, () -> SnapshotFile.open(disk, path))
         .thenCompose(
-            file -> loadEngine(file, clusterId).whenComplete((_, _) -> closeResource(file)));
+            file -> loadEngine(file, clusterIds).whenComplete((_, _) -> closeResource(file)));
   }
 
-  private CompletableFuture<Engine> loadEngine(SnapshotFile file, UUID clusterId) {
+  private CompletableFuture<Engine> loadEngine(SnapshotFile file, Set<UUID> clusterIds) {
     UUID cachedClusterId = file.getManifest().clusterId();
-    return cachedClusterId.equals(clusterId)
+    return clusterIds.contains(cachedClusterId)
         ? file.loadEngine(workers, parallelism)
         : CompletableFuture.failedFuture(
-            new IOException("it belongs to cluster " + cachedClusterId + ", not " + clusterId));
+            new IOException("it belongs to cluster " + cachedClusterId + ", not " + clusterIds));
   }
 
   void closeResource(Closeable resource) {

@@ -30,9 +30,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -124,6 +126,15 @@ public final class ClusterConnections {
   /** Thread-safe. */
   public @Nullable UUID getClusterId() {
     return clusterId;
+  }
+
+  /** Returns the ids of the connected cluster and of those from which it was recovered. */
+  public Set<UUID> listContinuedClusterIds() {
+    return Stream.concat(
+            Stream.ofNullable(clusterId),
+            connectedLinks.stream()
+                .flatMap(link -> link.getConnection().getHistory().predecessorIds().stream()))
+        .collect(Collectors.toSet());
   }
 
   /** Returns why no leader is reachable, or an empty string if one is. Thread-safe. */

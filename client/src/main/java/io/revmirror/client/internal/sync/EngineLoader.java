@@ -88,7 +88,7 @@ final class EngineLoader {
     CompletableFuture<Optional<SnapshotCache.CachedCopy>> cached =
         cache == null
             ? CompletableFuture.completedFuture(Optional.empty())
-            : cache.readCopy(clusterId);
+            : cache.readCopy(cluster.listContinuedClusterIds());
     initialLoad =
         cached.thenApplyAsync(
             copy ->
@@ -101,13 +101,6 @@ final class EngineLoader {
   void cacheBatches(List<ChangeBatch> batches) {
     if (cacheWriter != null) {
       cacheWriter.addBatches(batches);
-    }
-  }
-
-  /** Makes the next {@link #updateCache} write a snapshot, which has the current cluster id. */
-  void restartCache() {
-    if (cacheWriter != null) {
-      cacheWriter.stopLog();
     }
   }
 
@@ -200,7 +193,9 @@ final class EngineLoader {
   }
 
   private CompletableFuture<Engine> downloadEngine(UUID clusterId) {
-    restartCache();
+    if (cacheWriter != null) {
+      cacheWriter.stopLog();
+    }
     Hello hello = Hello.forClient(clusterId, context.getConfig().clientName());
     DownloadOptions options =
         new DownloadOptions(

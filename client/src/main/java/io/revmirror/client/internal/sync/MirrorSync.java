@@ -314,7 +314,6 @@ public final class MirrorSync
     if (replica.getEngine() != null) {
       if (!clusterId.equals(state.loadedClusterId)) {
         state.loadedClusterId = clusterId;
-        loader.restartCache();
         follower.disconnect();
       }
     } else if (previousStep.isDone()
