@@ -97,6 +97,7 @@ the performance targets, which are [under Measurements](#measurements).
 
 ## Client library
 
+- [one-subscription](one-subscription.md): Mirrors, backups, reverts and watches stream through one class, over the client's connections.
 - [tools-module](tools-module.md): The admin client, backups and reverts are a second jar with the same packages.
 - [client-design](client-design.md): Connect to every node, resolve an interrupted attempt instead of resending it, and run one state machine for all calls.
 - [client-identity](client-identity.md): Trust the cluster of most endpoints, and a new leader only once it has the revisions that the process has seen.
@@ -333,10 +334,6 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-stop-checks-refuse-moved-leader](bug-stop-checks-refuse-moved-leader.md): `safe-to-stop` and `member remove` refused a healthy leader that had moved to a new endpoint.
 - [bug-stop-with-stalled-disk](bug-stop-with-stalled-disk.md): A node with a stalled disk never exited after SIGTERM.
 - [bug-stopped-voters-keep-disk-quota](bug-stopped-voters-keep-disk-quota.md): Two voters that stopped at the disk quota blocked all inserts, even into an empty store
-- [bug-stream-ends-on-healthy-cluster](bug-stream-ends-on-healthy-cluster.md): A watch or a continuous backup ended with an old error, or with a timeout that its own reader had caused.
-- [bug-stream-former-endpoint](bug-stream-former-endpoint.md): A former endpoint that another cluster reused ended a watch and a continuous backup.
-- [bug-stream-ignores-new-members](bug-stream-ignores-new-members.md): A watch ended and a continuous backup stalled once all of their endpoints had been replaced.
-- [bug-stream-revoked-backup-retries](bug-stream-revoked-backup-retries.md): A revoked continuous backup kept retrying while a removed node was running.
 - [bug-timed-out-id-expires](bug-timed-out-id-expires.md): An id that `orTimeout` reported as unknown resolved to `OUTCOME_EXPIRED` within minutes instead of 24 hours.
 - [bug-transaction-start-error-loses-id](bug-transaction-start-error-loses-id.md): If the start of a bulk commit threw an `OutOfMemoryError`, `getUnresolvedTransactionIds()` omitted a commit that could still be saved.
 - [bug-transfer-to-partitioned-voter](bug-transfer-to-partitioned-voter.md): `transfer-leadership` to a voter that reached no majority left the cluster without a leader until its timeout.

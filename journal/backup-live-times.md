@@ -21,7 +21,7 @@ A commit's time is its leader's wall clock, which can be wrong. Models testing t
 The comparison with every member, and the chain of verified predecessors across runs, are deleted. The cost is a refusal for times from the last commit before
 an outage of the backup to the first live one after it. `history` still prints the recorded times, from which an operator can pick a revision.
 
-`LeaderClock` stays for the times that no commit confirms: those of snapshots, and the end of an idle store's backup. Accepting any member's clock there failed
+The comparison with the leader's clock stays for the times that no commit confirms: those of snapshots, and the end of an idle store's backup. Accepting any member's clock there failed
 when the backup and one follower were wrong alike. The monotonic clock continues the last agreement across a step of the local clock.
 
 Clocks that are all wrong alike cannot be detected. Segments of 0.4.0 and 0.5.0 do not record which of their accepted commits were late.

@@ -130,7 +130,7 @@ public final class RestoreCommand extends NodeCommand {
     } catch (IOException | MalformedDataException _) {
       return isNameListed; // An earlier snapshot and the segments substitute for a listed one.
     }
-    if (!manifest.clusterId().equals(catalog.clusterId())) {
+    if (!catalog.hasClusterId(manifest.clusterId())) {
       return false;
     }
     if (!isNameListed || manifest.revision() != revision) {

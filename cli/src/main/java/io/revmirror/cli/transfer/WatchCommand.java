@@ -10,7 +10,8 @@ import io.revmirror.cli.data.JsonRow;
 import io.revmirror.cli.data.OriginFormat;
 import io.revmirror.client.Row;
 import io.revmirror.client.Table;
-import io.revmirror.client.internal.history.BatchStream;
+import io.revmirror.client.internal.sync.ChangeStream;
+import io.revmirror.client.internal.sync.StreamListener;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeCursor;
 import io.revmirror.engine.batch.ChangeType;
@@ -19,12 +20,13 @@ import io.revmirror.engine.model.StoredRow;
 import io.revmirror.protocol.cluster.ClusterSelector;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.SystemEnvironment;
+import java.util.OptionalLong;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "watch", description = "Print each change to the keys that start with a prefix.")
-final class WatchCommand extends Subcommand {
+final class WatchCommand extends Subcommand implements StreamListener {
   @Parameters(paramLabel = "PREFIX", arity = "0..1", description = "Default: all keys.")
   String prefix = "";
 
@@ -65,19 +67,20 @@ final class WatchCommand extends Subcommand {
     }
     ClusterSelector selector =
         new ClusterSelector(getInvocation().getEndpoints(), getInvocation().getExpectedClusterId());
-    try (Environment environment = SystemEnvironment.create(getInvocation().getTlsConfig())) {
+    try (Environment environment = SystemEnvironment.create(getInvocation().getTlsConfig());
+        ChangeStream stream = new ChangeStream(environment, selector)) {
       ShutdownDelay.joinUntilSignal(
-          new BatchStream(
-                  environment,
-                  afterRevision,
-                  revision -> getErrorOutput().println("watching after revision " + revision),
-                  this::printBatch)
-              .start(selector));
+          stream.follow(afterRevision, OptionalLong.empty(), this).getCompletion());
     }
   }
 
-  /** Returns whether to go on. */
-  private boolean printBatch(ChangeBatch batch) {
+  @Override
+  public void onStart(long revision) {
+    getErrorOutput().println("watching after revision " + revision);
+  }
+
+  @Override
+  public boolean onBatch(ChangeBatch batch) {
     byte[] keyPrefix = Keys.fromString(prefix);
     ChangeCursor cursor = batch.openCursor();
     while (changeCount < maxChangeCount && cursor.nextCommit()) {

@@ -19,7 +19,10 @@ import io.revmirror.client.StoreClient;
 import io.revmirror.client.Table;
 import io.revmirror.client.View;
 import io.revmirror.client.admin.AdminClient;
-import io.revmirror.client.internal.history.BatchStream;
+import io.revmirror.client.internal.sync.ChangeStream;
+import io.revmirror.client.internal.sync.StreamFeed;
+import io.revmirror.client.internal.sync.StreamListener;
+import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.etcd.EtcdServer;
 import io.revmirror.etcd.api.KVGrpc;
 import io.revmirror.etcd.api.PutRequest;
@@ -57,6 +60,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -504,11 +508,29 @@ class CertificateRotationTest {
     TlsConfig files = issueCertificate("app", Role.WRITER);
     try (EmbeddedCluster cluster = startThreeNodes(configsById);
         Mirror mirror = Mirror.builder().endpoints(cluster.getEndpoints()).tls(files).connect();
-        Environment streamEnvironment = SystemEnvironment.create(files)) {
-      AtomicLong revision = new AtomicLong();
-      StartedStream started = startStream(cluster, streamEnvironment, revision);
-      try (BatchStream _ = started.stream()) {
-        var end = started.end();
+        Environment streamEnvironment = SystemEnvironment.create(files);
+        ChangeStream stream =
+            new ChangeStream(
+                streamEnvironment, new ClusterSelector(cluster.getEndpoints(), null))) {
+      waitUntil(() -> catchThrowable(() -> stream.readCurrentPosition().join()) == null);
+      long startRevision = mirror.readFresh(View::getRevision).value();
+      AtomicLong revision = new AtomicLong(-1);
+      StreamListener listener =
+          new StreamListener() {
+            @Override
+            public void onStart(long afterRevision) {
+              revision.set(afterRevision);
+            }
+
+            @Override
+            public boolean onBatch(ChangeBatch batch) {
+              revision.set(batch.getRevision());
+              return true;
+            }
+          };
+      try (StreamFeed feed = stream.follow(startRevision, OptionalLong.empty(), listener)) {
+        var end = feed.getCompletion();
+        waitUntil(() -> revision.get() >= startRevision);
         cluster.stopNode(3);
         try (Environment environment = SystemEnvironment.create(issueUntrustedNodeCertificate());
             StoreNode _ = StoreNode.start(configsById.get(3), environment)) {
@@ -518,7 +540,7 @@ class CertificateRotationTest {
           cluster.startNode(2);
 
           waitUntil(() -> catchThrowable(() -> mirror.put(TABLE, "key", "value")) == null);
-          waitUntil(() -> end.isDone() || revision.get() > started.revision());
+          waitUntil(() -> end.isDone() || revision.get() > startRevision);
           assertThat(end).isNotDone();
         }
       }
@@ -563,33 +585,6 @@ class CertificateRotationTest {
 
       admin.reinstateIdentity("peer", TIMEOUT).join();
       await().atMost(TIMEOUT).ignoreExceptions().untilAsserted(dial::run);
-    }
-  }
-
-  private record StartedStream(BatchStream stream, long revision, Future<?> end) {}
-
-  /** Retries the start, because a stream that has not started fails on its first call timeout. */
-  private static StartedStream startStream(
-      EmbeddedCluster cluster, Environment environment, AtomicLong lastRevision)
-      throws InterruptedException {
-    Instant deadline = Instant.now().plus(TIMEOUT);
-    while (true) {
-      CompletableFuture<Long> start = new CompletableFuture<>();
-      BatchStream stream =
-          new BatchStream(
-              environment,
-              0,
-              start::complete,
-              batch -> {
-                lastRevision.set(batch.getRevision());
-                return true;
-              });
-      var end = stream.start(new ClusterSelector(cluster.getEndpoints(), null));
-      waitUntil(() -> start.isDone() || end.isDone());
-      if (start.isDone()) {
-        return new StartedStream(stream, start.join(), end);
-      }
-      assertThat(Instant.now()).as("%s", end.exceptionNow()).isBefore(deadline);
     }
   }
 

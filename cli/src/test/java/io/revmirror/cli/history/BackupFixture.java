@@ -17,6 +17,7 @@ import io.revmirror.server.embedded.EmbeddedCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -103,8 +104,15 @@ abstract class BackupFixture {
   /** Restarts the node with a result of {@link #copyDisk} in place of {@code target}. */
   void restoreDisk(Path copy, Path target) throws IOException {
     cluster.stopNode(1);
-    Files.move(target, copy.resolveSibling("lost"));
+    Path dataDirectory = cluster.getDataDirectory(1);
+    Path lost = Files.move(target, copy.resolveSibling("lost"));
     Files.move(copy, target);
+    if (!target.equals(dataDirectory)) {
+      // The rollback of a whole device also keeps the inode by which a node detects a copy.
+      Path idFile = dataDirectory.resolve("location-id");
+      Files.move(
+          lost.resolve(target.relativize(idFile)), idFile, StandardCopyOption.REPLACE_EXISTING);
+    }
     cluster.startNode(1).getService().join();
   }
 

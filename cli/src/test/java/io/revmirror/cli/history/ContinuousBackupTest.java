@@ -45,9 +45,6 @@ class ContinuousBackupTest extends BackupFixture {
     waitUntilSaved();
     runCommand("compact").waitForJson(0);
     backup.close();
-    String exportAtTime =
-        "export --time=" + runOnBackup("history p/1").waitForJson(0).at("/changes/0/time").asText();
-    assertThat(runOnBackup(exportAtTime).waitForOutput()).isEqualTo(expectedExport);
     commitWrites("", "p/10={}");
     commitWrites("", "p/1");
     startBackup(BackupSchedule.DEFAULT);
@@ -70,7 +67,6 @@ class ContinuousBackupTest extends BackupFixture {
         .containsExactly("1", "2");
     assertThat(runOnBackup("export --revision=" + grantRevision).waitForOutput())
         .isEqualTo(expectedExport);
-    assertThat(getErrorCode(runOnBackup(exportAtTime))).isEqualTo("PRECONDITION_FAILED");
     assertThat(getErrorCode(runOnBackup("export --revision=99"))).isEqualTo("FUTURE_REVISION");
     assertThat(getErrorCode(runOnBackup("export --time=2001-01-01T00:00+02:00")))
         .isEqualTo("COMPACTED");
@@ -283,8 +279,21 @@ class ContinuousBackupTest extends BackupFixture {
   }
 
   @Test
+  void timeSelectsALiveCommitButNotOneOfAnOutage() throws IOException {
+    Instant time = commitAroundTime();
+    backup.close();
+    commitWrites("", "a=late");
+    startBackup(BackupSchedule.DEFAULT);
+
+    assertThat(getErrorCode(runOnBackup("export --time=" + findTime(waitUntilSaved()))))
+        .isIn("PRECONDITION_FAILED", "FUTURE_REVISION");
+    assertThat(runOnBackup("export --time=" + time).waitForOutput()).contains("earlier");
+  }
+
+  @Test
   void timeAfterTheLastCommitOfAnIdleStoreBecomesAvailable() {
-    long revision = commitWrites("", "a=1");
+    commitAroundTime();
+    long revision = waitUntilSaved();
     Instant time = Instant.now().plusMillis(100);
     await()
         .atMost(TIMEOUT)
@@ -296,11 +305,7 @@ class ContinuousBackupTest extends BackupFixture {
 
   @Test
   void periodWithoutCommitsHasAnEmptyHistory() {
-    commitWrites("", "a=1");
-    Instant time = Instant.now();
-    await().atMost(TIMEOUT).until(() -> Instant.now().isAfter(time.plusMillis(2)));
-    commitWrites("", "a=2");
-    waitUntilSaved();
+    Instant time = commitAroundTime();
 
     String period = " --from-time=" + time + " --to-time=" + time.plusMillis(1);
     assertThat(runOnBackup("history a" + period).waitForJson(0).get("changes")).isEmpty();
@@ -369,6 +374,35 @@ class ContinuousBackupTest extends BackupFixture {
       process.destroyForcibly();
     }
     assertThat(ContinuousBackup.readSchedule(backupDirectory)).isEqualTo(schedule);
+  }
+
+  /**
+   * Returns a time between two commits, over 2 ms before the second. It repeats them if a stall of
+   * this machine has made the backup receive one late.
+   */
+  private Instant commitAroundTime() {
+    return await()
+        .atMost(TIMEOUT)
+        .ignoreException(RejectedException.class)
+        .until(
+            () -> {
+              long revision = commitWrites("", "a=earlier");
+              Instant time = Instant.now().plusMillis(1);
+              await().atMost(TIMEOUT).until(() -> Instant.now().isAfter(time.plusMillis(3)));
+              commitWrites("", "a=later");
+              waitUntilSaved();
+              assertThat(BackupArchive.open(backupDirectory).findRevisionAt(time))
+                  .isEqualTo(revision);
+              return time;
+            },
+            _ -> true);
+  }
+
+  private String findTime(long revision) {
+    return runOnBackup("history a --from-revision=" + revision)
+        .waitForJson(0)
+        .at("/changes/0/time")
+        .asText();
   }
 
   private Path getSnapshotPath(int revision) throws IOException {

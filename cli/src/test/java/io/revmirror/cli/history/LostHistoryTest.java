@@ -2,7 +2,6 @@ package io.revmirror.cli.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.revmirror.client.history.ContinuousBackup;
 import io.revmirror.client.history.model.BackupSchedule;
 import java.io.IOException;
@@ -10,7 +9,9 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A saved job is lost, and a revocation has reused its revisions, as after a vouch of 0.4.0. */
+/**
+ * A saved job is lost, and a revocation has reused its revisions, after a rollback of every disk.
+ */
 class LostHistoryTest extends BackupFixture {
   private static final String REVERT = "revert --with-reason=job --from-revision=3 --to-revision=4";
 
@@ -38,12 +39,10 @@ class LostHistoryTest extends BackupFixture {
   }
 
   @Test
-  void revertAfterACompactionSkipsEveryRow() throws IOException {
+  void revertAfterACompactionChangesNothing() throws IOException {
     recoverAndCompact();
 
-    assertThat(applyWholePlan(REVERT).waitForJson(0).get("skipped_causes"))
-        .map(JsonNode::asText)
-        .containsExactly("UNVERIFIABLE", "UNVERIFIABLE");
+    assertThat(getErrorCode(applyWholePlan(REVERT))).isEqualTo("HISTORY_MISMATCH");
     assertThat(readRows()).containsOnlyKeys("revoked", "other");
   }
 
@@ -55,6 +54,13 @@ class LostHistoryTest extends BackupFixture {
   @Test
   void backupAfterACompactionStopsInsteadOfRecordingAGap() throws IOException {
     recoverAndCompact();
+    assertBackupStops();
+  }
+
+  @Test
+  void backupAfterACompactionWithoutARecoveryStops() throws IOException {
+    commitWrites("", "other=1");
+    runCommand("compact").waitForJson(0);
     assertBackupStops();
   }
 

@@ -186,7 +186,7 @@ class RevertTest extends BackupFixture {
           client
               .readFresh(
                   view -> {
-                    plan.compareRows(view, /* mayHaveOtherHistory= */ false);
+                    plan.compareRows(view);
                     return plan.createResult(0);
                   })
               .value();

@@ -19,13 +19,7 @@ class WatchAfterRecoveryTest extends BackupFixture {
     Path initialCopy = copyDisk(clusterDirectory);
     assertThat(commitWrites("", "key=abandoned")).isEqualTo(2);
     Path abandonedCopy = copyDisk(cluster.getDataDirectory(1));
-    long minTerm = getTerm();
     restoreDisk(initialCopy, clusterDirectory);
-    while (getTerm() < minTerm) {
-      cluster.stopNode(1);
-      cluster.startNode(1);
-      cluster.waitUntilReady();
-    }
     reconnectClient();
     List<CommandRun> watches = startWatchesAroundCommit();
 
@@ -43,10 +37,10 @@ class WatchAfterRecoveryTest extends BackupFixture {
 
     long revision = recoverAndCommit(copyDisk(cluster.getDataDirectory(1)));
 
-    String newLine = revision + "\tput\tkey\tnew\n";
+    String newLines = "%d\tput\tkey\tseen\n%d\tput\tkey\tnew\n".formatted(revision - 1, revision);
     assertThat(watches)
         .map(CommandRun::waitForOutput)
-        .containsExactly("2\tput\tkey\tseen\n" + newLine, newLine);
+        .containsExactly("2\tput\tkey\tseen\n" + newLines, newLines);
     assertThat(waitUntilSaved()).isEqualTo(revision);
   }
 
@@ -58,20 +52,16 @@ class WatchAfterRecoveryTest extends BackupFixture {
 
     assertThat(getErrorCode(runCommand("watch --limit=1 --after=" + revision)))
         .isEqualTo("HISTORY_MISMATCH");
-    assertThat(runCommand("watch --limit=2 --after=" + (revision - 1)).waitForOutput())
+    assertThat(runCommand("watch --limit=3 --after=" + (revision - 1)).waitForOutput())
         .contains("tail", "new");
   }
 
   /** Returns a watch that has printed revision 2, and one that has started after it. */
   private List<CommandRun> startWatchesAroundCommit() {
-    CommandRun earlierWatch = startWatch(2);
+    CommandRun earlierWatch = startWatch(3);
     assertThat(commitWrites("", "key=seen")).isEqualTo(2);
     await().atMost(TIMEOUT).until(() -> earlierWatch.output().toString().contains("seen"));
-    return List.of(earlierWatch, startWatch(1));
-  }
-
-  private long getTerm() {
-    return cluster.getNode(1).getStatus().join().topology().term();
+    return List.of(earlierWatch, startWatch(2));
   }
 
   private CommandRun startWatch(int maxChangeCount) {

@@ -15,7 +15,6 @@ import io.revmirror.client.history.model.KeyChange;
 import io.revmirror.client.internal.history.ArchiveReader;
 import io.revmirror.client.internal.history.ArchiveWriter;
 import io.revmirror.client.internal.history.BackupClock;
-import io.revmirror.client.internal.history.BatchStream;
 import io.revmirror.client.internal.history.SnapshotEntry;
 import io.revmirror.client.internal.history.TimeBounds;
 import io.revmirror.engine.Engine;
@@ -270,9 +269,8 @@ class ArchiveFilesTest {
     try (ArchiveWriter writer = openWriter(disk)) {
       elapsedMillis = 20_000;
       localSkewMillis = TWO_DAYS_MILLIS;
-      confirmRevision(writer, 13);
+      confirmRevision(writer);
       elapsedMillis = 30_000;
-      confirmRevision(writer, 14);
       writer.saveCatalog();
     }
     assertThat(findRevisionAt(disk, 1000)).isEqualTo(1);
@@ -299,7 +297,7 @@ class ArchiveFilesTest {
       localSkewMillis = 0;
       try (ArchiveWriter writer = openWriter(disk)) {
         elapsedMillis = 14_000;
-        confirmRevision(writer, 13);
+        confirmRevision(writer);
         writer.saveCatalog();
       }
       for (long second = 1; second <= 14; second++) {
@@ -331,7 +329,7 @@ class ArchiveFilesTest {
     SimulatedDisk disk = createBackup();
     localSkewMillis = TWO_DAYS_MILLIS;
     try (ArchiveWriter writer = openWriter(disk)) {
-      confirmRevision(writer, 13);
+      confirmRevision(writer);
       writer.saveCatalog();
     }
     assertThatThrownBy(() -> findRevisionAt(disk, 20_000))
@@ -349,9 +347,9 @@ class ArchiveFilesTest {
       addSnapshot(disk, writer, engine);
       localSkewMillis = 0;
       elapsedMillis = 3000;
-      confirmRevision(writer, 1);
+      confirmRevision(writer);
       writer.appendBatch(createBatch(1, 0));
-      confirmRevision(writer, 3);
+      confirmRevision(writer);
       writer.saveCatalog();
     }
     assertThatThrownBy(() -> findRevisionAt(disk, -10_000))
@@ -364,10 +362,10 @@ class ArchiveFilesTest {
     SimulatedDisk disk = catchUpAfterOutage(0, 0);
     leaderSkewMillisByRevision = _ -> 44_000;
     try (ArchiveWriter writer = openWriter(disk)) {
-      confirmRevision(writer, 15);
+      confirmRevision(writer);
       elapsedMillis = 61_000;
       writer.appendBatch(createBatch(15, writer.getHistoryHash()));
-      confirmRevision(writer, 17);
+      confirmRevision(writer);
       writer.saveCatalog();
     }
     assertThat(findRevisionAt(disk, 12_000)).isEqualTo(11);
@@ -807,7 +805,7 @@ class ArchiveFilesTest {
     elapsedMillis = 60_000;
     try (ArchiveWriter writer = openWriter(disk)) {
       writer.appendBatch(createBatch(13, writer.getHistoryHash()));
-      confirmRevision(writer, 15);
+      confirmRevision(writer);
       writer.saveCatalog();
     }
     return disk;
@@ -861,7 +859,7 @@ class ArchiveFilesTest {
           elapsedMillis = 1000 * batch.getRevision();
           localSkewMillis = localSkewMillisByRevision.applyAsLong(batch.getRevision());
           writer.appendBatch(batch);
-          confirmRevision(writer, batch.getRevision());
+          confirmRevision(writer);
           if (batch.getRevision() == 7) {
             addSnapshot(disk, writer, engine);
           }
@@ -926,8 +924,8 @@ class ArchiveFilesTest {
         () -> localSkewMillis == 0);
   }
 
-  private void confirmRevision(ArchiveWriter writer, long revision) {
-    writer.recordConfirmation(new BatchStream.Confirmation(revision, 1_000_000 * elapsedMillis, 1));
+  private void confirmRevision(ArchiveWriter writer) {
+    writer.recordConfirmation(1_000_000 * elapsedMillis);
   }
 
   private static long findRevisionAt(Disk disk, long elapsedMillis) throws IOException {

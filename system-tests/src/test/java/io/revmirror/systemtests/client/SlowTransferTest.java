@@ -15,7 +15,7 @@ import io.revmirror.client.TransactionOptions;
 import io.revmirror.client.UnavailableException;
 import io.revmirror.client.View;
 import io.revmirror.client.internal.api.DefaultClientProvider;
-import io.revmirror.client.internal.history.BatchStream;
+import io.revmirror.client.internal.sync.ChangeStream;
 import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.cluster.ClusterSelector;
@@ -39,6 +39,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -94,13 +95,17 @@ class SlowTransferTest {
   }
 
   @Test
-  void batchStreamReceivesALargeCommit() throws IOException {
+  void changeStreamReceivesALargeCommit() throws IOException {
     try (ClientFixture fixture = new ClientFixture(directory, 1)) {
       long revision = fixture.connectStoreClient().put(TEXT, KEY, VALUE).revision();
-      try (BatchStream stream =
-          new BatchStream(
-              environment, revision - 1, _ -> {}, batch -> batch.getRevision() < revision)) {
-        assertThat(stream.start(new ClusterSelector(fixture.cluster.getEndpoints(), null)))
+      try (ChangeStream stream =
+          new ChangeStream(
+              environment, new ClusterSelector(fixture.cluster.getEndpoints(), null))) {
+        assertThat(
+                stream
+                    .follow(
+                        revision - 1, OptionalLong.empty(), batch -> batch.getRevision() < revision)
+                    .getCompletion())
             .succeedsWithin(TIMEOUT);
       }
     }

@@ -1,25 +1,20 @@
 package io.revmirror.client.history;
 
-import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
-
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.UnavailableException;
-import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.history.model.BackupSchedule;
 import io.revmirror.client.history.model.HistoryGap;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.Futures;
-import io.revmirror.client.internal.admin.DefaultAdminClient;
-import io.revmirror.client.internal.admin.DefaultAdminProvider;
-import io.revmirror.client.internal.admin.DefaultNodeReport;
 import io.revmirror.client.internal.history.ArchiveWriter;
+import io.revmirror.client.internal.history.BackupAdmin;
 import io.revmirror.client.internal.history.BackupClock;
 import io.revmirror.client.internal.history.BackupDirectory;
-import io.revmirror.client.internal.history.BatchStream;
 import io.revmirror.client.internal.history.Catalog;
-import io.revmirror.client.internal.history.LeaderClock;
-import io.revmirror.client.internal.history.StreamEndpoints;
+import io.revmirror.client.internal.sync.ChangeStream;
+import io.revmirror.client.internal.sync.StreamFeed;
+import io.revmirror.client.internal.sync.StreamListener;
+import io.revmirror.client.internal.sync.StreamPosition;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.disk.LocalDisk;
 import io.revmirror.engine.snapshot.SnapshotManifest;
@@ -27,8 +22,9 @@ import io.revmirror.engine.snapshot.ZstdLibrary;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.admin.MirrorStatus;
-import io.revmirror.protocol.admin.NodeStatus;
+import io.revmirror.protocol.cluster.ClusterHistory;
 import io.revmirror.protocol.cluster.ClusterSelector;
+import io.revmirror.protocol.cluster.RevokedIdentities;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.SystemEnvironment;
 import io.revmirror.protocol.security.TlsConfig;
@@ -37,9 +33,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -52,10 +48,10 @@ import org.slf4j.LoggerFactory;
  * Saves every commit of a cluster into a directory, with periodic snapshots, until it is closed. It
  * needs the role {@code admin}. {@link BackupArchive} reads the directory.
  *
- * <p>It resumes where an earlier run ended or crashed, and outlasts outages of the cluster. If the
- * cluster has dropped commits that it has not saved, it logs an error, records a {@link HistoryGap}
- * and continues from a new snapshot. It does the same if files vanish. On a full disk it keeps
- * expiring old files and tries again.
+ * <p>It resumes where an earlier run ended or crashed, outlasts outages of the cluster, and follows
+ * a recovery that has kept its commits. If the cluster has dropped commits that it has not saved,
+ * it logs an error, records a {@link HistoryGap} and continues from a new snapshot. It does the
+ * same if files vanish. On a full disk it keeps expiring old files and tries again.
  */
 public final class ContinuousBackup implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ContinuousBackup.class);
@@ -65,8 +61,6 @@ public final class ContinuousBackup implements AutoCloseable {
   private static final long SNAPSHOT_RETRY_MILLIS = 60_000;
   private static final long MIN_CHECK_INTERVAL_MILLIS = 1000;
   private static final long CHECK_INTERVAL_MILLIS_PER_SEGMENT = 10;
-  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration SNAPSHOT_TIMEOUT = Duration.ofMinutes(10);
 
   /** The only node that still has the history may just be reconnecting. */
   private static final int REFUSALS_BEFORE_GAP = 3;
@@ -75,8 +69,8 @@ public final class ContinuousBackup implements AutoCloseable {
       Set.of(ErrorCode.COMPACTED, ErrorCode.SNAPSHOT_UNAVAILABLE, ErrorCode.CLOSED);
 
   private final Environment environment;
-  private final DefaultAdminClient admin;
-  private final StreamEndpoints endpoints;
+  private final BackupAdmin admin;
+  private final ChangeStream stream;
   private final ArchiveWriter writer;
   private final BackupClock clock;
   private final Path directory;
@@ -89,17 +83,24 @@ public final class ContinuousBackup implements AutoCloseable {
 
   private ContinuousBackup(
       Environment environment,
-      DefaultAdminClient admin,
-      ClusterSelector selector,
+      BackupAdmin admin,
+      List<Endpoint> endpoints,
       ArchiveWriter writer,
       BackupClock clock,
       Path directory) {
     this.environment = environment;
     this.admin = admin;
-    this.endpoints = new StreamEndpoints(selector);
     this.writer = writer;
     this.clock = clock;
     this.directory = directory;
+    Catalog catalog = writer.getSavedCatalog();
+    stream =
+        new ChangeStream(
+            environment,
+            new ClusterSelector(endpoints, catalog.clusterId()),
+            catalog.findPosition(catalog.getLastRevision()),
+            MirrorStatus.BACKUP_NAME,
+            () -> writer.getSavedCatalog().getRestorableRevision());
   }
 
   /**
@@ -134,14 +135,17 @@ public final class ContinuousBackup implements AutoCloseable {
       UnaryOperator<BackupSchedule> scheduleUpdate)
       throws IOException {
     ZstdLibrary.requireLoaded();
-    UUID clusterId = findClusterId(endpoints, tlsConfig, expectedClusterId, directory);
-    DefaultAdminClient admin =
-        new DefaultAdminProvider().createClient(endpoints, tlsConfig, clusterId);
+    StreamPosition current =
+        readPosition(new ClusterSelector(endpoints, expectedClusterId), tlsConfig, directory);
+    UUID clusterId =
+        findCatalog(directory)
+            .map(Catalog::clusterId)
+            .filter(current.history().predecessorIds()::contains)
+            .orElse(current.clusterId());
+    BackupAdmin admin =
+        new BackupAdmin(new ClusterSelector(endpoints, current.clusterId()), tlsConfig);
     BackupClock clock =
-        new BackupClock(
-            System::currentTimeMillis,
-            System::nanoTime,
-            new LeaderClock(admin)::agreesWithLocalClock);
+        new BackupClock(System::currentTimeMillis, System::nanoTime, admin::verifyLocalClock);
     ArchiveWriter writer;
     try {
       writer = ArchiveWriter.open(new LocalDisk(), directory, clusterId, scheduleUpdate, clock);
@@ -151,12 +155,7 @@ public final class ContinuousBackup implements AutoCloseable {
     }
     ContinuousBackup backup =
         new ContinuousBackup(
-            SystemEnvironment.create(tlsConfig),
-            admin,
-            new ClusterSelector(endpoints, clusterId),
-            writer,
-            clock,
-            directory);
+            SystemEnvironment.create(tlsConfig), admin, endpoints, writer, clock, directory);
     try {
       if (writer.getRevision() == 0) {
         backup.continueFromSnapshot();
@@ -173,10 +172,7 @@ public final class ContinuousBackup implements AutoCloseable {
    * Returns the schedule of the last run in {@code directory}, or the default if there was none.
    */
   public static BackupSchedule readSchedule(Path directory) throws IOException {
-    return BackupDirectory.list(new LocalDisk(), directory)
-        .findCatalog()
-        .map(Catalog::schedule)
-        .orElse(BackupSchedule.DEFAULT);
+    return findCatalog(directory).map(Catalog::schedule).orElse(BackupSchedule.DEFAULT);
   }
 
   /**
@@ -205,26 +201,26 @@ public final class ContinuousBackup implements AutoCloseable {
   }
 
   /** During an outage, a backup that has a snapshot continues with its recorded cluster. */
-  private static UUID findClusterId(
-      List<Endpoint> endpoints,
-      @Nullable TlsConfig tlsConfig,
-      @Nullable UUID expectedClusterId,
-      Path directory)
-      throws IOException {
-    try (AdminClient admin = AdminClient.create(endpoints, tlsConfig, expectedClusterId)) {
-      return waitForLeaderStatus(admin).clusterId();
+  private static StreamPosition readPosition(
+      ClusterSelector selector, @Nullable TlsConfig tlsConfig, Path directory) throws IOException {
+    try (Environment environment = SystemEnvironment.create(tlsConfig);
+        ChangeStream stream = new ChangeStream(environment, selector)) {
+      return Futures.joinFuture(stream.readCurrentPosition());
     } catch (UnavailableException e) {
-      Catalog catalog = BackupDirectory.list(new LocalDisk(), directory).findCatalog().orElse(null);
-      if (catalog == null || catalog.snapshots().isEmpty()) {
-        throw e;
-      }
-      return requireNonNullElse(expectedClusterId, catalog.clusterId());
+      Catalog catalog =
+          findCatalog(directory)
+              .filter(stored -> stored.getLastRevision() > 0)
+              .orElseThrow(() -> e);
+      UUID expectedId = selector.expectedClusterId();
+      return new StreamPosition(
+          expectedId == null || catalog.hasClusterId(expectedId) ? catalog.clusterId() : expectedId,
+          ClusterHistory.EMPTY,
+          0);
     }
   }
 
-  private static NodeStatus waitForLeaderStatus(AdminClient admin) {
-    return requireNonNull(
-        DefaultNodeReport.getStatus(Futures.joinFuture(admin.waitForLeader(CONNECT_TIMEOUT))));
+  private static Optional<Catalog> findCatalog(Path directory) throws IOException {
+    return BackupDirectory.list(new LocalDisk(), directory).findCatalog();
   }
 
   private void runUntilClosed() {
@@ -284,22 +280,19 @@ public final class ContinuousBackup implements AutoCloseable {
   }
 
   private void followStream() throws IOException {
-    CompletableFuture<?> streamEnd;
-    try (BatchStream stream =
-        new BatchStream(environment, writer.getRevision(), _ -> {}, this::appendBatch)) {
-      stream.reportProgress(MirrorStatus.BACKUP_NAME, this::getSavedRevision);
-      stream.requireHistoryHash(writer.getHistoryHash());
-      stream.setRevocationListener(writer::recordRevocations);
-      streamEnd = stream.start(endpoints);
-      while (!streamEnd.isDone() && !closeRequest.isDone()) {
+    CompletableFuture<?> feedEnd;
+    try (StreamFeed feed =
+        stream.follow(
+            writer.getRevision(), OptionalLong.of(writer.getHistoryHash()), new WriterListener())) {
+      feedEnd = feed.getCompletion();
+      while (!feedEnd.isDone() && !closeRequest.isDone()) {
         advancePeriodicSnapshot();
         waitUnlessClosed(SAVE_INTERVAL_MILLIS);
-        admin.setEndpoints(endpoints.listEndpoints());
-        Optional.ofNullable(stream.getConfirmation()).ifPresent(writer::recordConfirmation);
+        admin.setSelector(stream.getSelector());
         saveProgress();
       }
     }
-    Futures.joinFuture(streamEnd);
+    Futures.joinFuture(feedEnd);
   }
 
   private void saveProgress() throws IOException {
@@ -314,15 +307,6 @@ public final class ContinuousBackup implements AutoCloseable {
     writer.saveCatalog();
   }
 
-  private boolean appendBatch(ChangeBatch batch) {
-    try {
-      writer.appendBatch(batch);
-      return true;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
   /** A snapshot is added once the stream has passed it, so that it starts no gap. */
   private void advancePeriodicSnapshot() throws IOException {
     if (download == null) {
@@ -330,7 +314,7 @@ public final class ContinuousBackup implements AutoCloseable {
       long delayMillis = isRestorable ? SNAPSHOT_RETRY_MILLIS : RETRY_DELAY_MILLIS;
       if (clock.getElapsedMillis() - snapshotFailureMillis >= delayMillis
           && writer.isSnapshotDue()) {
-        download = admin.backup(writer.beginDownload(), SNAPSHOT_TIMEOUT);
+        download = admin.downloadSnapshot(writer.beginDownload());
       }
     } else if (download.isCompletedExceptionally()) {
       LOGGER.error(
@@ -347,19 +331,25 @@ public final class ContinuousBackup implements AutoCloseable {
 
   private void continueFromSnapshot() throws IOException {
     long previousRevision = writer.getRevision();
-    long startTerm = requireSameHistory(previousRevision);
+    UUID clusterId = Futures.joinFuture(stream.readCurrentPosition()).clusterId();
+    admin.setSelector(stream.getSelector());
     // A periodic download uses the same file, so it must end first.
     CompletableFuture<?> previous = download == null ? CompletableFuture.allOf() : download;
     download = null;
     CompletableFuture<SnapshotManifest> snapshot =
-        previous
-            .handle((_, _) -> writer.beginDownload())
-            .thenCompose(path -> admin.backup(path, SNAPSHOT_TIMEOUT));
+        previous.handle((_, _) -> writer.beginDownload()).thenCompose(admin::downloadSnapshot);
     Futures.joinFuture(CompletableFuture.anyOf(snapshot, closeRequest));
     if (snapshot.isDone()) {
-      requireSameHistory(previousRevision);
-      writer.addSnapshot(Futures.joinFuture(snapshot));
-      writer.recordTerm(startTerm);
+      SnapshotManifest manifest = Futures.joinFuture(snapshot);
+      // No history hash spans a gap, so the stream checks the cluster before and after the
+      // download.
+      StreamPosition current = Futures.joinFuture(stream.readCurrentPosition());
+      if (!current.clusterId().equals(clusterId) || current.revision() < manifest.revision()) {
+        throw Failures.fromCode(
+            ErrorCode.SNAPSHOT_UNAVAILABLE, "the cluster was recovered during the download");
+      }
+      writer.addSnapshot(manifest);
+      writer.recordHistory(clusterId, current.history());
       writer.saveCatalog();
       if (previousRevision > 0) {
         LOGGER.error(
@@ -370,28 +360,41 @@ public final class ContinuousBackup implements AutoCloseable {
     }
   }
 
-  /**
-   * Returns the leader's term. No history hash can be compared across a gap, so it throws if a
-   * vouch may have lost {@code savedRevision}.
-   */
-  private long requireSameHistory(long savedRevision) {
-    long term = waitForLeaderStatus(admin).topology().term();
-    if (savedRevision > 0 && writer.getSavedCatalog().mayHaveLostRevision(savedRevision, term)) {
-      throw Failures.fromCode(
-          ErrorCode.HISTORY_MISMATCH,
-          "the cluster has dropped the commits after revision %d, and a vouch may have lost earlier ones that %s holds; use a new directory"
-              .formatted(savedRevision, directory));
-    }
-    return term;
-  }
-
   private void waitUnlessClosed(long delayMillis) {
     Futures.waitForSuccess(closeRequest, delayMillis);
   }
 
   private void releaseResources() throws IOException {
+    stream.close();
     admin.close();
     environment.close();
     writer.close();
+  }
+
+  private final class WriterListener implements StreamListener {
+    @Override
+    public boolean onBatch(ChangeBatch batch) {
+      try {
+        writer.appendBatch(batch);
+        return true;
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    @Override
+    public void onConfirmed(long nanos) {
+      writer.recordConfirmation(nanos);
+    }
+
+    @Override
+    public void onHistory(UUID clusterId, ClusterHistory history) {
+      writer.recordHistory(clusterId, history);
+    }
+
+    @Override
+    public void onRevocations(RevokedIdentities revocations) {
+      writer.recordRevocations(revocations);
+    }
   }
 }

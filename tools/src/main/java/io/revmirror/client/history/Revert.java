@@ -1,6 +1,5 @@
 package io.revmirror.client.history;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.revmirror.client.RejectedException;
@@ -13,10 +12,12 @@ import io.revmirror.client.history.model.PendingRow;
 import io.revmirror.client.history.model.RevertResult;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.Futures;
-import io.revmirror.client.internal.history.BatchStream;
 import io.revmirror.client.internal.history.Catalog;
 import io.revmirror.client.internal.revert.RevertPlan;
 import io.revmirror.client.internal.revert.RevertWriter;
+import io.revmirror.client.internal.sync.ChangeStream;
+import io.revmirror.client.internal.sync.StreamListener;
+import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.cluster.ClusterSelector;
@@ -50,33 +51,39 @@ public final class Revert implements AutoCloseable {
 
   private final RevertPlan plan;
   private final String reasonPrefix;
-  private final ClusterSelector selector;
   private final Environment environment;
   private final StoreClient client;
+  private final ChangeStream stream;
   private boolean isReviewed;
-  private @Nullable BatchStream stream;
   private CompletableFuture<?> streamEnd = new CompletableFuture<>();
 
   private Revert(
       RevertPlan plan,
       String reasonPrefix,
-      ClusterSelector selector,
+      Catalog catalog,
+      List<Endpoint> endpoints,
       @Nullable TlsConfig tlsConfig) {
     this.plan = plan;
     this.reasonPrefix = reasonPrefix;
-    this.selector = selector;
     client =
         StoreClient.builder()
-            .endpoints(selector.endpoints())
-            .expectedClusterId(selector.expectedClusterId())
+            .endpoints(endpoints)
+            .expectedClusterId(catalog.clusterId())
             .tls(tlsConfig)
             .connect();
     environment = SystemEnvironment.create(tlsConfig);
+    stream =
+        new ChangeStream(
+            environment,
+            new ClusterSelector(endpoints, catalog.clusterId()),
+            catalog.findPosition(plan.getRevision()),
+            "revert",
+            null);
   }
 
   /**
    * Finds the rows to restore, without writing. It needs read access to all keys of the cluster
-   * that {@code archive} is of.
+   * that {@code archive} is of, or of one that was recovered from it.
    *
    * @param selection must have a revision or a time at each end, so that a rerun selects the same
    *     changes
@@ -104,10 +111,11 @@ public final class Revert implements AutoCloseable {
         new Revert(
             RevertPlan.readArchive(archive.getReader(), bounded, reasonPrefix),
             reasonPrefix,
-            new ClusterSelector(endpoints, archive.getClusterId()),
+            archive.getReader().catalog(),
+            endpoints,
             tlsConfig);
     try {
-      revert.catchUp(archive.getReader().catalog());
+      revert.catchUp();
       return revert;
     } catch (RuntimeException e) {
       revert.close();
@@ -183,9 +191,7 @@ public final class Revert implements AutoCloseable {
 
   @Override
   public void close() {
-    if (stream != null) {
-      stream.close();
-    }
+    stream.close();
     client.close();
     environment.close();
   }
@@ -193,7 +199,7 @@ public final class Revert implements AutoCloseable {
   /**
    * Reads the commits after the backup from the cluster, or compares rows if it has dropped them.
    */
-  private void catchUp(Catalog catalog) {
+  private void catchUp() {
     try {
       startStream();
     } catch (RejectedException e) {
@@ -201,8 +207,7 @@ public final class Revert implements AutoCloseable {
         throw e;
       }
       try (Snapshot snapshot = client.pinSnapshot()) {
-        long term = requireNonNull(stream).getLeaderTerm();
-        plan.compareRows(snapshot, catalog.mayHaveLostRevision(plan.getRevision(), term));
+        plan.compareRows(snapshot);
       }
       startStream();
     }
@@ -210,17 +215,21 @@ public final class Revert implements AutoCloseable {
 
   private void startStream() {
     CompletableFuture<Long> start = new CompletableFuture<>();
-    stream =
-        new BatchStream(
-            environment,
-            plan.getRevision(),
-            start::complete,
-            batch -> {
-              plan.applyBatch(batch);
-              return true;
-            });
-    plan.getHistoryHash().ifPresent(stream::requireHistoryHash);
-    streamEnd = stream.start(selector);
+    StreamListener listener =
+        new StreamListener() {
+          @Override
+          public boolean onBatch(ChangeBatch batch) {
+            plan.applyBatch(batch);
+            return true;
+          }
+
+          // Before this, an idle store of another history would look like the backup's.
+          @Override
+          public void onConfirmed(long nanos) {
+            start.complete(nanos);
+          }
+        };
+    streamEnd = stream.follow(plan.getRevision(), plan.getHistoryHash(), listener).getCompletion();
     Futures.joinFuture(CompletableFuture.anyOf(start, streamEnd));
     waitUntilCurrent();
   }

@@ -71,6 +71,10 @@ public final class ClusterConnections {
   private final List<BiConsumer<RpcConnection, Message>> pushHandlers = new ArrayList<>();
 
   private List<NodeLink> connectedLinks = List.of();
+
+  /** As the last leader listed them. */
+  private List<Endpoint> memberEndpoints = List.of();
+
   private volatile @Nullable UUID clusterId;
 
   private volatile String problem = "";
@@ -260,11 +264,29 @@ public final class ClusterConnections {
         && streamLinks().noneMatch(link -> link.hasResumed() && link.isLeader());
   }
 
-  /** Returns the cause if a majority of the configured endpoints reject this client, else null. */
+  /**
+   * Returns the cause if a majority of the configured endpoints reject this client, else null.
+   * Without a leader, so do the members: the configured endpoints may be those of removed nodes.
+   */
   public @Nullable RevmirrorException findAccessFailure() {
+    RevmirrorException failure =
+        connectedLinks.isEmpty()
+            ? findMajorityDenial(configuredLinks.stream(), configuredLinks.size())
+            : null;
+    return failure != null || leader != null
+        ? failure
+        : findMajorityDenial(
+            streamLinks().filter(link -> memberEndpoints.contains(link.getEndpoint())),
+            memberEndpoints.size());
+  }
+
+  private @Nullable RevmirrorException findMajorityDenial(Stream<NodeLink> links, int totalCount) {
     List<RpcException> denials =
-        streamDialFailures().filter(failure -> Failures.isAccessDenied(failure.getCode())).toList();
-    return connectedLinks.isEmpty() && 2 * denials.size() > configuredLinks.size()
+        links
+            .flatMap(link -> Stream.ofNullable(link.getLastFailure()))
+            .filter(failure -> Failures.isAccessDenied(failure.getCode()))
+            .toList();
+    return 2 * denials.size() > totalCount
         ? Failures.fromCode(
             denials.getFirst().getCode(),
             denials.getFirst().getMessage()
@@ -407,6 +429,7 @@ public final class ClusterConnections {
     leader = topology == null ? null : findLeader(topology);
     if (leader != null) {
       leaderlessTicks = 0;
+      memberEndpoints = leader.getTopology().members().stream().map(Member::endpoint).toList();
       var _ = tryRecordRevision(leader, 0); // An idle client keeps up with the epochs.
     }
     publishProblem();

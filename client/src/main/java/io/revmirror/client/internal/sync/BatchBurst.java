@@ -27,10 +27,12 @@ final class BatchBurst {
     this.consumer = consumer;
   }
 
+  long getReceivedRevision() {
+    return batches.isEmpty() ? appliedRevision.getAsLong() : batches.getLast().getRevision();
+  }
+
   void addBatch(ChangeBatch batch) {
-    long receivedRevision =
-        batches.isEmpty() ? appliedRevision.getAsLong() : batches.getLast().getRevision();
-    if (batch.getRevision() <= receivedRevision) {
+    if (batch.getRevision() <= getReceivedRevision()) {
       return;
     }
     batches.add(batch);

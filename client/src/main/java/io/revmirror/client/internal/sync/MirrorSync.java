@@ -1,5 +1,6 @@
 package io.revmirror.client.internal.sync;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.revmirror.client.MirrorState;
@@ -25,6 +26,7 @@ import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.rpc.RpcException;
 import io.revmirror.protocol.runtime.RuntimeThreadGroup;
 import io.revmirror.protocol.stream.StreamDemand;
+import io.revmirror.protocol.stream.Subscribe;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -43,17 +45,15 @@ import org.slf4j.LoggerFactory;
  *      history compacted, or content diverged
  * </pre>
  */
-public final class MirrorSync
-    implements Replica.Observer, StreamFollower.Observer, StreamedOutcomes.Stream {
+public final class MirrorSync implements Replica.Observer, Subscriber, StreamedOutcomes.Stream {
   private static final long LOAD_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(200);
   private static final Logger LOGGER = LoggerFactory.getLogger(MirrorSync.class);
 
   private final ClientContext context;
   private final ClusterConnections cluster;
   private final Replica replica;
-  private final StreamFollower follower;
+  private final Subscription subscription;
   private final StreamHedger hedger;
-  private final Prober prober;
   private final MinRevisionReporter minRevisionReporter;
   private final ProgressReporter progressReporter;
   private final ReplicaWaiters waiters;
@@ -72,24 +72,16 @@ public final class MirrorSync
     nextLoadNanos = context.getNanoTime();
     replica = new Replica(context, this);
     loader = new EngineLoader(context, cluster, state);
-    follower = new StreamFollower(context, cluster, replica, this);
-    hedger = new StreamHedger(context.getLoop(), context::getNanoTime, follower::fetchBatches);
-    minRevisionReporter = new MinRevisionReporter(context, cluster, follower.getSeed());
-    prober =
-        new Prober(
-            context,
-            cluster,
-            follower,
-            minRevisionReporter,
-            this::createProbe,
-            this::onProbeAnswered);
+    subscription = new Subscription(context, cluster, this);
+    hedger = new StreamHedger(context.getLoop(), context::getNanoTime, subscription::fetchBatches);
+    minRevisionReporter = new MinRevisionReporter(context, cluster, subscription.getSeed());
     this.progressReporter = new ProgressReporter(context, cluster);
     waiters =
         new ReplicaWaiters(
-            context, cluster, replica, prober::requestProbe, this::onRevisionAwaited);
+            context, cluster, replica, subscription::requestProbe, this::onRevisionAwaited);
     tracer =
         new TransactionTracer(
-            context, state.traceListeners, cluster::getLeader, follower::getConnection);
+            context, state.traceListeners, cluster::getLeader, subscription::getConnection);
     context.addComponent(this::onTick, this::onClose);
     cluster.addChangeHandler(this::reconcileCopy);
     cluster.addPushHandler(this::onPush);
@@ -117,7 +109,7 @@ public final class MirrorSync
         context.isClosed() ? MirrorState.CLOSED : replica.getState(nowNanos),
         replica.getRevision(),
         Duration.ofNanos(nowNanos - confirmedNanos),
-        follower.getSourceNodeId(),
+        subscription.getSourceNodeId(),
         state.reloadCount.get(),
         state.digestMismatchCount.get(),
         loader.getReceivedBytes(),
@@ -133,13 +125,13 @@ public final class MirrorSync
 
   @Override
   public boolean isServing() {
-    return follower.getConnection() != null
+    return subscription.getConnection() != null
         && replica.getState(context.getNanoTime()) == MirrorState.READY;
   }
 
   @Override
   public void sendDemand(StreamDemand demand) {
-    follower.sendDemand(demand);
+    subscription.sendDemand(demand);
   }
 
   @Override
@@ -149,18 +141,35 @@ public final class MirrorSync
   }
 
   @Override
-  public StreamDemand getDemand() {
-    return streamedOutcomes.getDemand();
+  public State getState() {
+    if (replica.getEngine() == null) {
+      return State.IDLE;
+    }
+    return switch (replica.getState(context.getNanoTime())) {
+      case READY -> State.CURRENT;
+      case STALE -> State.STALE;
+      default -> State.CATCHING_UP;
+    };
   }
 
   @Override
-  public void onSubscribed() {
-    prober.requestProbe();
+  public long getRevision() {
+    return replica.getRevision();
   }
 
   @Override
-  public void onMinRevisionRequested(RpcConnection connection, long revision) {
-    minRevisionReporter.answerRequest(connection, revision, waiters);
+  public Subscribe createRequest(RpcConnection connection) {
+    Engine engine = requireNonNull(replica.getEngine());
+    // On loopback, receiving a byte costs less than decompressing it.
+    return new Subscribe(
+        engine.getRevision(),
+        engine.getWriterView().getHistoryHash(),
+        connection.isLoopback() ? Subscribe.Mode.REPLICA : Subscribe.Mode.COMPRESSED_REPLICA);
+  }
+
+  @Override
+  public void onSourceChanged(RpcConnection connection) {
+    connection.push(streamedOutcomes.getDemand());
   }
 
   @Override
@@ -230,9 +239,10 @@ public final class MirrorSync
     discardCopy();
   }
 
-  private void onPush(RpcConnection connection, Message message) {
+  @Override
+  public void onPush(RpcConnection connection, Message message) {
     if (message instanceof MinRevisionRequest(long revision)) {
-      onMinRevisionRequested(connection, revision);
+      minRevisionReporter.answerRequest(connection, revision, waiters);
     }
   }
 
@@ -241,16 +251,19 @@ public final class MirrorSync
     hedger.watchRevision(arrival);
   }
 
-  private Probe createProbe() {
+  @Override
+  public Probe createProbe(RpcConnection connection) {
+    minRevisionReporter.registerConnection(connection);
     return new Probe(
         replica.getRevision(),
         replica.getState(context.getNanoTime()).name(),
         loader.getLoadedBytes(),
         loader.getTotalBytes(),
-        Long.hashCode(follower.getSeed()));
+        Long.hashCode(subscription.getSeed()));
   }
 
-  private void onProbeAnswered(AnsweredProbe probe) {
+  @Override
+  public void onProbeAnswered(RpcConnection connection, AnsweredProbe probe) {
     if (!context.isClosed()) {
       replica.addProbe(probe);
     }
@@ -314,7 +327,7 @@ public final class MirrorSync
     if (replica.getEngine() != null) {
       if (!clusterId.equals(state.loadedClusterId)) {
         state.loadedClusterId = clusterId;
-        follower.disconnect();
+        subscription.disconnect();
       }
     } else if (previousStep.isDone()
         && cluster.isDiscoveryComplete()
@@ -333,7 +346,7 @@ public final class MirrorSync
     state.loadedClusterId = clusterId;
     state.intactEngine = engine;
     replica.installEngine(engine);
-    follower.connectIfNeeded();
+    subscription.connectIfNeeded();
   }
 
   private void onLoadFailed(RpcException failure) {
@@ -353,7 +366,7 @@ public final class MirrorSync
     if (replica.hasServed()) {
       state.reloadCount.incrementAndGet();
     }
-    follower.disconnect();
+    subscription.disconnect();
     streamedOutcomes.clearDemandedRevision();
     previousStep = replica.retireEngine();
   }

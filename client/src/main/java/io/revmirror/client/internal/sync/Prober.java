@@ -11,9 +11,7 @@ import io.revmirror.protocol.read.Probe;
 import io.revmirror.protocol.read.ProbeReply;
 import io.revmirror.protocol.rpc.RpcConnection;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.LongPredicate;
-import java.util.function.Supplier;
 
 /**
  * Asks the store for its current revision, periodically and on demand. Probes go to the source of
@@ -30,10 +28,8 @@ final class Prober {
 
   private final ClientContext context;
   private final ClusterConnections cluster;
-  private final StreamFollower follower;
-  private final MinRevisionReporter minRevisionReporter;
-  private final Supplier<Probe> probeFactory;
-  private final Consumer<AnsweredProbe> answerHandler;
+  private final Subscription subscription;
+  private final Subscriber subscriber;
   private long lastSentSequence;
   private long lastAnsweredSequence;
   private long tickCount;
@@ -43,16 +39,12 @@ final class Prober {
   Prober(
       ClientContext context,
       ClusterConnections cluster,
-      StreamFollower follower,
-      MinRevisionReporter minRevisionReporter,
-      Supplier<Probe> probeFactory,
-      Consumer<AnsweredProbe> answerHandler) {
+      Subscription subscription,
+      Subscriber subscriber) {
     this.context = context;
     this.cluster = cluster;
-    this.follower = follower;
-    this.minRevisionReporter = minRevisionReporter;
-    this.probeFactory = probeFactory;
-    this.answerHandler = answerHandler;
+    this.subscription = subscription;
+    this.subscriber = subscriber;
     context.addComponent(this::onTick, () -> {});
   }
 
@@ -71,23 +63,24 @@ final class Prober {
       requestProbe();
     }
     if (tickCount - lastSourceAnswerTick > PROBE_INTERVAL_TICKS) {
-      follower.getDelayMonitor().requestRound();
+      subscription.getDelayMonitor().requestRound();
     }
   }
 
   private void sendProbe() {
     isProbeRequested = false;
     lastSentSequence++;
-    RpcConnection source = follower.getConnection();
+    RpcConnection source = subscription.getConnection();
     if (source != null) {
       sendProbeTo(source);
     }
     if (source == null || tickCount - lastSourceAnswerTick >= HEDGE_DELAY_TICKS) {
       List<NodeLink> others =
-          cluster.rankNodes(follower.getSeed()).stream()
+          cluster.rankNodes(subscription.getSeed()).stream()
               .filter(
                   link ->
-                      link.getNodeId() != follower.getSourceNodeId() || follower.isSourceSilent())
+                      link.getNodeId() != subscription.getSourceNodeId()
+                          || subscription.isSourceSilent())
               .toList();
       if (!others.isEmpty()) {
         sendProbeTo(others.get(Math.floorMod(lastSentSequence, others.size())).getConnection());
@@ -96,10 +89,9 @@ final class Prober {
   }
 
   private void sendProbeTo(RpcConnection connection) {
-    minRevisionReporter.registerConnection(connection);
     long sequence = lastSentSequence;
     long sentNanos = context.getNanoTime();
-    Probe probe = probeFactory.get();
+    Probe probe = subscriber.createProbe(connection);
     LongPredicate readCheck = cluster.createReadCheck(connection);
     Futures.addCallback(
         connection.call(probe, ProbeReply.class, PROBE_TIMEOUT_NANOS),
@@ -113,18 +105,18 @@ final class Prober {
 
   private void onAnswered(RpcConnection connection, AnsweredProbe probe) {
     context.checkLoopThread();
-    boolean isFromSource = connection.equals(follower.getConnection());
+    boolean isFromSource = connection.equals(subscription.getConnection());
     boolean isNewest = probe.sequence() > lastAnsweredSequence;
     if (isFromSource) {
       lastSourceAnswerTick = tickCount;
-      follower.getDelayMonitor().recordRead(context.getNanoTime() - probe.sentNanos());
+      subscription.getDelayMonitor().recordRead(context.getNanoTime() - probe.sentNanos());
     }
     if (isFromSource || isNewest) {
-      follower.onProbeAnswered(probe.reply().revision(), isFromSource);
+      subscription.onProbeAnswered(probe.reply().revision(), isFromSource);
     }
     if (isNewest) {
       lastAnsweredSequence = probe.sequence();
-      answerHandler.accept(probe);
+      subscriber.onProbeAnswered(connection, probe);
     }
   }
 }

@@ -29,8 +29,8 @@ final class SourceMonitor {
     silentTicks = 0;
   }
 
-  /** Discounts the silence and the lag so far, which the size of one batch explains. */
-  void onPartialBatch() {
+  /** Discounts the silence and the lag so far, which the size of one batch or a pause explains. */
+  void resetTimers() {
     silentTicks = 0;
     lagTicks = 0;
   }

@@ -10,8 +10,7 @@ public final class SkippedRow {
     CHANGED,
     /**
      * A selected change deleted it, and neither the backup nor the cluster has all commits since.
-     * It may have been created and deleted again. Any row gets this cause if a vouch may have lost
-     * its change meanwhile.
+     * It may have been created and deleted again.
      */
     UNVERIFIABLE,
     /** The store refuses its earlier value, for example because of a unique index. */

@@ -302,8 +302,7 @@ public record ArchiveReader(Disk disk, Path directory, Catalog catalog) {
       throw new MalformedDataException("it is missing", e);
     }
     SnapshotManifest manifest = file.getManifest();
-    if (manifest.revision() != snapshot.revision()
-        || !manifest.clusterId().equals(catalog.clusterId())) {
+    if (manifest.revision() != snapshot.revision() || !catalog.hasClusterId(manifest.clusterId())) {
       file.close();
       throw new MalformedDataException(
           "it is a " + manifest + " of cluster " + manifest.clusterId());

@@ -1,8 +1,8 @@
 package io.revmirror.client.internal.history;
 
-import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.history.model.BackupSchedule;
 import io.revmirror.client.internal.Failures;
+import io.revmirror.client.internal.sync.ChangeStream;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.OriginSection;
 import io.revmirror.engine.codec.ByteWriter;
@@ -10,6 +10,7 @@ import io.revmirror.engine.disk.Disk;
 import io.revmirror.engine.disk.DiskFile;
 import io.revmirror.engine.snapshot.SnapshotManifest;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.cluster.ClusterHistory;
 import io.revmirror.protocol.cluster.RevokedIdentities;
 import io.revmirror.protocol.snapshot.BackupAttachment;
 import java.io.Closeable;
@@ -73,7 +74,8 @@ public final class ArchiveWriter implements Closeable {
 
   private long downloadUptimeMillis;
   private @Nullable RevokedIdentities revocations;
-  private long term;
+  private UUID clusterId;
+  private @Nullable ClusterHistory history;
   private long nextRecheckMillis;
   private boolean hasWarnedOfSkew;
 
@@ -97,7 +99,8 @@ public final class ArchiveWriter implements Closeable {
     segments = new ArrayList<>(catalog.segments());
     confirmedTimeMillis = catalog.confirmedTimeMillis();
     revocations = catalog.revocations();
-    term = catalog.term();
+    clusterId = catalog.clusterId();
+    history = catalog.history();
   }
 
   /**
@@ -202,14 +205,8 @@ public final class ArchiveWriter implements Closeable {
   /** Throws unless {@code batch} continues the backup's history at {@code revision}. */
   public static void requireSuccessor(ChangeBatch batch, long revision, long historyHash) {
     if (batch.getBaseRevision() != revision || batch.getBaseHistoryHash() != historyHash) {
-      throw createMismatchFailure(revision);
+      throw ChangeStream.createMismatchFailure(revision);
     }
-  }
-
-  static RevmirrorException createMismatchFailure(long revision) {
-    return Failures.fromCode(
-        ErrorCode.HISTORY_MISMATCH,
-        "the cluster's history differs from the backup's or watch's at revision " + revision);
   }
 
   /**
@@ -221,7 +218,7 @@ public final class ArchiveWriter implements Closeable {
     writeBlock();
     prepareDataFile();
     if (manifest.revision() <= getRevision() && createReader().contradictsSnapshot(manifest)) {
-      throw createMismatchFailure(manifest.revision());
+      throw ChangeStream.createMismatchFailure(manifest.revision());
     }
     SnapshotEntry entry;
     try (DiskFile file = disk.openForReading(downloadPath)) {
@@ -247,11 +244,9 @@ public final class ArchiveWriter implements Closeable {
     }
   }
 
-  public synchronized void recordConfirmation(BatchStream.Confirmation confirmation) {
-    if (confirmation.revision() <= getRevision()) {
-      confirmTime(uptimeOffsetMillis + clock.toElapsedMillis(confirmation.sendNanos()));
-      recordTerm(confirmation.term());
-    }
+  /** Records that the store had no commit beyond the appended ones at {@code nanos}. */
+  public synchronized void recordConfirmation(long nanos) {
+    confirmTime(uptimeOffsetMillis + clock.toElapsedMillis(nanos));
   }
 
   private void confirmTime(long uptimeMillis) {
@@ -261,9 +256,10 @@ public final class ArchiveWriter implements Closeable {
     }
   }
 
-  /** Records that the cluster had this history in {@code leaderTerm}. */
-  public synchronized void recordTerm(long leaderTerm) {
-    term = Math.max(term, leaderTerm);
+  /** Records the cluster that continues the appended revisions, and its history. */
+  public synchronized void recordHistory(UUID currentId, ClusterHistory currentHistory) {
+    clusterId = currentId;
+    history = currentHistory;
   }
 
   /** Call it before appending the batches that follow a change of the list. */
@@ -371,12 +367,12 @@ public final class ArchiveWriter implements Closeable {
     return new Catalog(
         runId,
         savedCatalog.legacyRevision(),
-        savedCatalog.clusterId(),
+        clusterId,
         schedule,
         confirmedTimeMillis,
         getUptimeMillis(),
         revocations,
-        term,
+        history,
         snapshots,
         segments,
         lostFileNames);

@@ -30,7 +30,7 @@ public final class BackupClock {
   /** The wall clock less {@link #getElapsedMillis}, at the start or at the last agreement. */
   private volatile long offsetMillis;
 
-  /** {@code localClockVerifier} is as {@link LeaderClock#agreesWithLocalClock}. */
+  /** {@code localClockVerifier} is as {@link BackupAdmin#verifyLocalClock}. */
   public BackupClock(
       LongSupplier wallClockMillis,
       LongSupplier monotonicNanos,

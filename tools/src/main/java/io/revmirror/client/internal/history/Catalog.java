@@ -4,11 +4,12 @@ import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.history.model.BackupSchedule;
 import io.revmirror.client.history.model.HistoryGap;
 import io.revmirror.client.internal.Failures;
+import io.revmirror.client.internal.sync.StreamPosition;
 import io.revmirror.engine.disk.Disk;
 import io.revmirror.engine.disk.DiskFile;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.cluster.ClusterHistory;
 import io.revmirror.protocol.cluster.RevokedIdentities;
-import io.revmirror.protocol.cluster.Topology;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -29,11 +30,12 @@ import org.jspecify.annotations.Nullable;
  * @param runId the only run that writes this catalog
  * @param legacyRevision the last revision of the catalog without a run id that this backup
  *     continues, or 0
+ * @param clusterId that of the last revision. Earlier files may be of its predecessors.
  * @param schedule that of the last run
  * @param confirmedTimeMillis a local time before which the store had no later commit
  * @param uptimeMillis the total duration of all runs on the monotonic clock, by which files age
  * @param revocations the latest that the cluster reported, or null if 0.3.0 wrote the catalog
- * @param term a leader's term in which the cluster had this history, or 0 if none is known
+ * @param history covers the last revision, or is null if format 1 or 2 has not been continued
  * @param snapshots in revision order. The first segment, and each one after a gap, has one.
  * @param segments in revision order. Two that are not contiguous enclose a gap.
  * @param lostFileNames the listed files that were found missing or damaged. It is not stored, so a
@@ -47,7 +49,7 @@ public record Catalog(
     long confirmedTimeMillis,
     long uptimeMillis,
     @Nullable RevokedIdentities revocations,
-    long term,
+    @Nullable ClusterHistory history,
     List<SnapshotEntry> snapshots,
     List<Segment> segments,
     Set<String> lostFileNames) {
@@ -59,7 +61,17 @@ public record Catalog(
 
   static Catalog createEmpty(UUID clusterId, BackupSchedule schedule) {
     return new Catalog(
-        RunId.createFirst(), 0, clusterId, schedule, 0, 0, null, 0, List.of(), List.of(), Set.of());
+        RunId.createFirst(),
+        0,
+        clusterId,
+        schedule,
+        0,
+        0,
+        null,
+        null,
+        List.of(),
+        List.of(),
+        Set.of());
   }
 
   Catalog createForNextRun(BackupSchedule nextSchedule) {
@@ -71,7 +83,7 @@ public record Catalog(
         confirmedTimeMillis,
         uptimeMillis,
         revocations,
-        term,
+        history,
         snapshots,
         segments,
         lostFileNames);
@@ -94,7 +106,7 @@ public record Catalog(
         confirmedTimeMillis,
         uptimeMillis,
         revocations,
-        term,
+        history,
         snapshots,
         segments,
         names);
@@ -178,13 +190,14 @@ public record Catalog(
         .orElse(getLastRevision());
   }
 
-  /**
-   * Returns whether a vouch may have lost the commit of {@code revision}, in a cluster that is at
-   * {@code currentTerm}. The recorded {@code term} says nothing about the commits before a gap.
-   */
-  public boolean mayHaveLostRevision(long revision, long currentTerm) {
-    long confirmedTerm = findContiguousEnd(revision) == getLastRevision() ? term : 0;
-    return currentTerm / Topology.TERMS_PER_VOUCH > confirmedTerm / Topology.TERMS_PER_VOUCH;
+  /** Returns the position of the saved {@code revision}, or null without a recorded history. */
+  public @Nullable StreamPosition findPosition(long revision) {
+    return history == null ? null : new StreamPosition(clusterId, history, revision);
+  }
+
+  /** Returns whether this backup is of {@code id}, or has followed its recovery. */
+  public boolean hasClusterId(UUID id) {
+    return clusterId.equals(id) || (history != null && history.predecessorIds().contains(id));
   }
 
   /**
@@ -197,7 +210,7 @@ public record Catalog(
     }
     boolean isSameBackup =
         other.runId.isLegacy()
-            ? clusterId.equals(other.clusterId) && other.getLastRevision() <= legacyRevision
+            ? hasClusterId(other.clusterId) && other.getLastRevision() <= legacyRevision
             : runId.backupId() == other.runId.backupId();
     return isSameBackup
         && other.getLastRevision() <= getLastRevision()

@@ -7,6 +7,7 @@ import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.engine.codec.Sha256;
 import io.revmirror.engine.disk.Disk;
 import io.revmirror.engine.disk.DiskFile;
+import io.revmirror.protocol.cluster.ClusterHistory;
 import io.revmirror.protocol.cluster.RevokedIdentities;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -78,9 +79,13 @@ final class CatalogFile {
         .writeList(catalog.snapshots(), SnapshotEntry::writeTo)
         .writeList(catalog.segments(), Segment::writeTo)
         .writeVarLong(catalog.uptimeMillis());
+    fields.writeBoolean(catalog.revocations() != null);
     if (catalog.revocations() != null) {
       catalog.revocations().writeTo(fields);
-      fields.writeVarLong(catalog.term());
+    }
+    fields.writeBoolean(catalog.history() != null);
+    if (catalog.history() != null) {
+      catalog.history().writeTo(fields);
     }
     byte[] body = fields.toByteArray();
     ByteWriter writer = new ByteWriter().writeInt(MAGIC).writeInt(FORMAT_VERSION);
@@ -123,7 +128,9 @@ final class CatalogFile {
       uptimeMillis = fields.readVarLong();
     }
     RevokedIdentities revocations =
-        fields.hasRemaining() ? RevokedIdentities.readFrom(fields) : null;
+        (version < 3 ? fields.hasRemaining() : fields.readBoolean())
+            ? RevokedIdentities.readFrom(fields)
+            : null;
     return new Catalog(
         runId,
         legacyRevision,
@@ -132,7 +139,7 @@ final class CatalogFile {
         confirmedTimeMillis,
         uptimeMillis,
         revocations,
-        fields.hasRemaining() ? fields.readVarLong() : 0,
+        version >= 3 && fields.readBoolean() ? ClusterHistory.readFrom(fields) : null,
         snapshots,
         segments,
         Set.of());

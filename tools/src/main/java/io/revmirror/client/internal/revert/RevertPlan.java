@@ -188,12 +188,8 @@ public final class RevertPlan {
     notifyAll();
   }
 
-  /**
-   * Moves to the revision of {@code view} by comparing rows, without the commits in between.
-   *
-   * @param mayHaveOtherHistory whether an equal revision may belong to another commit
-   */
-  public synchronized void compareRows(View view, boolean mayHaveOtherHistory) {
+  /** Moves to the revision of {@code view} by comparing rows, without the commits in between. */
+  public synchronized void compareRows(View view) {
     List<RevertedRow> rows =
         sortedRows.values().stream()
             .filter(row -> row.needsWrite() || row.state == RevertedRow.State.UNCHANGED)
@@ -209,13 +205,6 @@ public final class RevertPlan {
         isLastPage = page.size() < SCAN_PAGE_ROWS;
       }
       compareRow(row, page.get(row.key));
-      if (mayHaveOtherHistory) {
-        row.skipRow(
-            SkippedRow.Cause.UNVERIFIABLE,
-            "the history since revision "
-                + row.revision
-                + " has a gap, and a vouch may have lost that revision");
-      }
     }
     detector.applyGap(view.listIndexes());
     revision = view.getRevision();

@@ -3,7 +3,6 @@ package io.revmirror.client.internal.sync;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.revmirror.client.MirrorState;
 import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.Futures;
@@ -12,14 +11,12 @@ import io.revmirror.client.internal.cluster.ClusterConnections;
 import io.revmirror.client.internal.cluster.DelayMonitor;
 import io.revmirror.client.internal.cluster.NodeLink;
 import io.revmirror.client.internal.cluster.ReceiveTimer;
-import io.revmirror.client.internal.replica.Replica;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.cluster.Topology;
-import io.revmirror.protocol.propagation.MinRevisionRequest;
 import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.rpc.RpcException;
 import io.revmirror.protocol.rpc.RpcListener;
@@ -41,14 +38,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Holds the subscription that feeds a replica, and moves it when its node fails or a better one is
- * available. The stream has its own connection, so commit replies never queue behind it and closing
- * it ends the subscription. Loop-confined.
+ * Streams the committed batches to a {@link Subscriber}: each once, in order, and only from the
+ * history that the process has seen (P12). It also probes the store's current revision, and moves
+ * to another node when its source fails, lags or is slow. Loop-confined.
  *
- * <p>Batches come from several nodes. Those of known revisions are dropped, and the engine checks
- * that each other one continues its history.
+ * <p>The stream has its own connection, so commit replies never queue behind it and closing it ends
+ * the subscription. Discovery and the checks of terms and histories are those of {@link
+ * ClusterConnections}. It never gives up: the subscriber decides which failures are final.
  */
-final class StreamFollower implements RpcListener {
+final class Subscription implements RpcListener {
   private static final long SUBSCRIBE_TIMEOUT_NANOS = SECONDS.toNanos(3);
 
   /** How long a dial may take before another node is tried as well. */
@@ -56,33 +54,19 @@ final class StreamFollower implements RpcListener {
 
   private static final long FETCH_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(StreamFollower.class);
-
-  /** Receives the events of the stream. */
-  interface Observer {
-    /** Returns what callers wait for, which a new source has to know. */
-    StreamDemand getDemand();
-
-    void onSubscribed();
-
-    void onMinRevisionRequested(RpcConnection connection, long revision);
-
-    /** Receives consecutive batches that arrived together. */
-    void onBatches(List<ChangeBatch> batches);
-
-    /** No reachable node can continue the history of the replica. */
-    void onHistoryUnavailable(RpcException cause);
-
-    void onAccessDenied(RpcException cause);
-  }
+  private static final Logger LOGGER = LoggerFactory.getLogger(Subscription.class);
 
   private record Source(
-      NodeLink link, RpcConnection connection, SourceMonitor monitor, ReceiveTimer receiveTimer) {}
+      NodeLink link,
+      RpcConnection connection,
+      Subscribe request,
+      SourceMonitor monitor,
+      ReceiveTimer receiveTimer) {}
 
   private final ClientContext context;
   private final ClusterConnections cluster;
-  private final Replica replica;
-  private final Observer observer;
+  private final Subscriber subscriber;
+  private final Prober prober;
   private final BatchBurst burst;
   private final long seed;
   private final DelayMonitor delayMonitor;
@@ -94,17 +78,16 @@ final class StreamFollower implements RpcListener {
 
   private volatile int sourceNodeId;
   private @Nullable Source source;
+  private boolean isPaused;
   private int abortedTransferCount;
   private @Nullable RpcException historyRefusal;
   private long lastDialNanos;
 
-  StreamFollower(
-      ClientContext context, ClusterConnections cluster, Replica replica, Observer observer) {
+  Subscription(ClientContext context, ClusterConnections cluster, Subscriber subscriber) {
     this.context = context;
     this.cluster = cluster;
-    this.replica = replica;
-    this.observer = observer;
-    this.burst = new BatchBurst(context.getLoop(), replica::getRevision, observer::onBatches);
+    this.subscriber = subscriber;
+    this.burst = new BatchBurst(context.getLoop(), subscriber::getRevision, subscriber::onBatches);
     this.seed = context.getEnvironment().getRandom().nextLong();
     delayMonitor =
         new DelayMonitor(
@@ -113,9 +96,24 @@ final class StreamFollower implements RpcListener {
             seed,
             () ->
                 Optional.ofNullable(source)
-                    .filter(_ -> replica.hasConfirmedCopy())
+                    .filter(_ -> subscriber.getState() != Subscriber.State.CATCHING_UP)
                     .map(Source::link));
     context.addComponent(this::onTick, this::disconnect);
+    prober = new Prober(context, cluster, this, subscriber);
+  }
+
+  /** Returns the sequence of a probe that is sent after this call. */
+  long requestProbe() {
+    return prober.requestProbe();
+  }
+
+  /** Stops or resumes reading from the source, which is not blamed for the lag meanwhile. */
+  void setPaused(boolean shouldPause) {
+    context.checkLoopThread();
+    if (source != null && isPaused != shouldPause) {
+      source.connection().setReadEnabled(!shouldPause);
+    }
+    isPaused = shouldPause;
   }
 
   /** Thread-safe. */
@@ -131,7 +129,7 @@ final class StreamFollower implements RpcListener {
     return source != null && source.receiveTimer().isSilent();
   }
 
-  /** Returns the seed of this mirror's order of preference among nodes. */
+  /** Returns the seed of this client's order of preference among nodes. */
   long getSeed() {
     return seed;
   }
@@ -143,6 +141,9 @@ final class StreamFollower implements RpcListener {
   void onProbeAnswered(long revision, boolean isFromSource) {
     if (source != null) {
       source.monitor().onProbeAnswered(revision, isFromSource);
+      if (isFromSource && revision <= source.monitor().getStreamedRevision()) {
+        resetTriedNodes(); // An idle store sends no batch that would show that the stream works.
+      }
     }
   }
 
@@ -157,26 +158,27 @@ final class StreamFollower implements RpcListener {
    * Applies the next batches of another follower, and yields whether they caused {@code arrival}.
    */
   CompletableFuture<Boolean> fetchBatches(CompletableFuture<?> arrival) {
-    Engine engine = replica.getEngine();
     Optional<NodeLink> alternative = delayMonitor.findAlternative();
-    if (engine == null || alternative.isEmpty()) {
+    if (isIdle() || alternative.isEmpty()) {
       return CompletableFuture.completedFuture(false);
     }
-    if (source != null && source.monitor().getStreamedRevision() < engine.getRevision()) {
+    if (source != null && source.monitor().getStreamedRevision() < subscriber.getRevision()) {
       // The source has not even sent what the previous fetch returned.
       delayMonitor.requestRound();
     }
     RpcConnection connection = alternative.get().getConnection();
     return connection
-        .call(new FetchRequest(engine.getRevision()), FetchReply.class, FETCH_TIMEOUT_NANOS)
+        .call(new FetchRequest(subscriber.getRevision()), FetchReply.class, FETCH_TIMEOUT_NANOS)
         .thenApply(
             reply -> {
               burst.flushBatches();
               boolean wasWaiting = !arrival.isDone();
               if (cluster.isCurrent(connection)) {
-                // A batch that cannot be applied discards the engine.
+                // The subscriber may have lost or changed its position.
                 reply.batches().stream()
-                    .takeWhile(_ -> engine.equals(replica.getEngine()))
+                    .takeWhile(
+                        batch ->
+                            !isIdle() && batch.getBaseRevision() <= burst.getReceivedRevision())
                     .takeWhile(batch -> cluster.tryRecordRevision(connection, batch.getRevision()))
                     .forEach(burst::addBatch);
                 burst.flushBatches();
@@ -188,7 +190,8 @@ final class StreamFollower implements RpcListener {
   void connectIfNeeded() {
     context.checkLoopThread();
     if (source != null
-        || replica.getEngine() == null
+        || isPaused
+        || isIdle()
         || !cluster.isDiscoveryComplete()
         || context.isClosed()) {
       return;
@@ -219,14 +222,12 @@ final class StreamFollower implements RpcListener {
       case BatchFrame frame -> receiveBatch(connection, frame.batch());
       case CompressedBatchFrame frame ->
           frame.batches().forEach(batch -> receiveBatch(connection, batch));
-      case MinRevisionRequest(long revision) ->
-          observer.onMinRevisionRequested(connection, revision);
       case Topology topology -> source.link().expectTopology(topology);
       case Failure failure ->
           onStreamFailed(
               connection,
               new RpcException(failure.code(), RpcException.Delivery.ANSWERED, failure.message()));
-      default -> {}
+      default -> subscriber.onPush(connection, message);
     }
   }
 
@@ -254,10 +255,16 @@ final class StreamFollower implements RpcListener {
     burst.addBatch(batch);
   }
 
+  private boolean isIdle() {
+    return subscriber.getState() == Subscriber.State.IDLE;
+  }
+
   private void onTick() {
-    if (source != null) {
+    if (source != null && isPaused) {
+      source.monitor().resetTimers();
+    } else if (source != null) {
       source.receiveTimer().countTick();
-      boolean isServing = replica.getState(context.getNanoTime()) == MirrorState.READY;
+      boolean isServing = subscriber.getState() == Subscriber.State.CURRENT;
       if (isServing && context.hasPassed(lastDialNanos + SUBSCRIBE_TIMEOUT_NANOS)) {
         resetTriedNodes();
       }
@@ -266,7 +273,7 @@ final class StreamFollower implements RpcListener {
       }
       if (transferTimeout.isRunning(context.getNanoTime())
           && source.connection().isReceivingMessage(ClientContext.TICK_NANOS)) {
-        source.monitor().onPartialBatch();
+        source.monitor().resetTimers();
       }
       if (source.monitor().countTick(isServing)) {
         abandonSource(source, "it is silent or lagging");
@@ -307,8 +314,7 @@ final class StreamFollower implements RpcListener {
   private void subscribe(NodeLink link, RpcConnection connection) {
     context.checkLoopThread();
     link.expectTopology(connection.getTopology());
-    Engine engine = replica.getEngine();
-    if (engine == null || context.isClosed() || !cluster.isCurrent(connection)) {
+    if (isPaused || isIdle() || context.isClosed() || !cluster.isCurrent(connection)) {
       connection.close();
       return;
     }
@@ -317,19 +323,15 @@ final class StreamFollower implements RpcListener {
         new Source(
             link,
             connection,
-            new SourceMonitor(engine.getRevision()),
+            subscriber.createRequest(connection),
+            new SourceMonitor(subscriber.getRevision()),
             new ReceiveTimer(connection));
     sourceNodeId = link.getNodeId();
-    // On loopback, receiving a byte costs less than decompressing it.
-    Subscribe.Mode mode =
-        connection.isLoopback() ? Subscribe.Mode.REPLICA : Subscribe.Mode.COMPRESSED_REPLICA;
-    Subscribe request =
-        new Subscribe(engine.getRevision(), engine.getWriterView().getHistoryHash(), mode);
     Futures.handleReply(
-        connection.call(request, Subscribed.class, SUBSCRIBE_TIMEOUT_NANOS),
-        _ -> observer.onSubscribed(),
+        connection.call(source.request(), Subscribed.class, SUBSCRIBE_TIMEOUT_NANOS),
+        _ -> prober.requestProbe(),
         failure -> onStreamFailed(connection, failure));
-    connection.push(observer.getDemand());
+    subscriber.onSourceChanged(connection);
   }
 
   private void onStreamFailed(RpcConnection connection, RpcException failure) {
@@ -338,20 +340,20 @@ final class StreamFollower implements RpcListener {
     }
     if (failure.getCode() == ErrorCode.COMPACTED
         || failure.getCode() == ErrorCode.HISTORY_MISMATCH) {
-      onHistoryRefused(failure);
+      onHistoryRefused(failure, source.request().isReplica());
       return;
     }
     abandonSource(source, String.valueOf(failure.getMessage()));
     if (Failures.isAccessDenied(failure.getCode())) {
-      observer.onAccessDenied(failure);
+      subscriber.onAccessDenied(failure);
     }
   }
 
-  /** Another node may retain more history, which is worth asking for if there is data to keep. */
-  private void onHistoryRefused(RpcException failure) {
+  /** Another node may retain more history, but an empty replica rather loads a snapshot. */
+  private void onHistoryRefused(RpcException failure, boolean isReplica) {
     disconnect();
     historyRefusal = failure;
-    if (replica.getRevision() > Engine.INITIAL_REVISION) {
+    if (!isReplica || subscriber.getRevision() > Engine.INITIAL_REVISION) {
       connectIfNeeded();
     } else {
       onAllNodesTried();
@@ -362,7 +364,7 @@ final class StreamFollower implements RpcListener {
     RpcException refusal = historyRefusal;
     resetTriedNodes();
     if (refusal != null) {
-      observer.onHistoryUnavailable(refusal);
+      subscriber.onHistoryUnavailable(refusal);
     }
   }
 

@@ -4,15 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.client.internal.ScriptedCluster;
 import io.revmirror.client.internal.ScriptedNode;
+import io.revmirror.client.internal.replica.AnsweredProbe;
 import io.revmirror.client.internal.replica.Replica;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.store.OffHeapEngine;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.read.Probe;
 import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.rpc.RpcException;
-import io.revmirror.protocol.stream.StreamDemand;
 import io.revmirror.protocol.stream.Subscribe;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,15 +24,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-class StreamFollowerTest implements StreamFollower.Observer {
+class SubscriptionTest implements Subscriber {
   @AutoClose private final ScriptedCluster cluster = new ScriptedCluster(3);
 
-  /** Without probes, a replica never calls its observer. */
+  /** A replica that gets no probes never calls its observer. */
   @AutoClose("closeEngine")
   private final Replica replica = new Replica(cluster.context, null);
 
-  private final StreamFollower follower =
-      new StreamFollower(cluster.context, cluster.connections, replica, this);
+  private final Subscription subscription =
+      new Subscription(cluster.context, cluster.connections, this);
   private final List<Long> appliedRevisions = new ArrayList<>();
   private final List<ErrorCode> historyRefusals = new ArrayList<>();
   private final List<ErrorCode> accessDenials = new ArrayList<>();
@@ -48,7 +50,7 @@ class StreamFollowerTest implements StreamFollower.Observer {
     assertThat(cluster.getMessages(Subscribe.class)).hasSize(1);
 
     replica.closeEngine();
-    follower.disconnect();
+    subscription.disconnect();
     cluster.commitRow();
 
     assertThat(source.getStreamCount()).isZero();
@@ -80,8 +82,7 @@ class StreamFollowerTest implements StreamFollower.Observer {
         .filter(node -> !node.equals(getSource()))
         .forEach(ScriptedNode::commitRow);
 
-    follower.onProbeAnswered(2, /* isFromSource= */ false);
-    cluster.scheduler.runForMillis(2500);
+    cluster.scheduler.runForMillis(3000);
 
     assertThat(appliedRevisions).containsExactly(2L);
   }
@@ -125,15 +126,33 @@ class StreamFollowerTest implements StreamFollower.Observer {
   }
 
   @Override
-  public StreamDemand getDemand() {
-    return new StreamDemand(0, 0);
+  public State getState() {
+    return replica.getEngine() == null ? State.IDLE : State.CATCHING_UP;
   }
 
   @Override
-  public void onSubscribed() {}
+  public long getRevision() {
+    return replica.getRevision();
+  }
 
   @Override
-  public void onMinRevisionRequested(RpcConnection connection, long revision) {}
+  public Subscribe createRequest(RpcConnection connection) {
+    return new Subscribe(getRevision(), 0, Subscribe.Mode.REPLICA);
+  }
+
+  @Override
+  public Probe createProbe(RpcConnection connection) {
+    return new Probe(getRevision(), "READY", 0, 0);
+  }
+
+  @Override
+  public void onSourceChanged(RpcConnection connection) {}
+
+  @Override
+  public void onPush(RpcConnection connection, Message message) {}
+
+  @Override
+  public void onProbeAnswered(RpcConnection connection, AnsweredProbe probe) {}
 
   @Override
   public void onBatches(List<ChangeBatch> batches) {
@@ -153,7 +172,7 @@ class StreamFollowerTest implements StreamFollower.Observer {
   }
 
   private ScriptedNode getSource() {
-    return cluster.getNode(follower.getSourceNodeId());
+    return cluster.getNode(subscription.getSourceNodeId());
   }
 
   private void refuseSubscriptions(ErrorCode code) {

@@ -1,0 +1,11 @@
+package io.revmirror.client.internal.sync;
+
+import io.revmirror.protocol.cluster.ClusterHistory;
+import java.util.UUID;
+
+/**
+ * A revision with what identifies its commit, also after a compaction or a recovery.
+ *
+ * @param history covers {@code revision}
+ */
+public record StreamPosition(UUID clusterId, ClusterHistory history, long revision) {}

@@ -1,0 +1,42 @@
+# One subscription for mirrors, backups and watches
+
+## Problem
+
+A mirror streamed through `StreamFollower`, over the client's connections. `watch`, the continuous backup and `revert` used `BatchStream`, which did its own discovery,
+fencing and failover on a raw thread, in 515 lines. Each rule of the mirror had to be found again there, by a bug:
+
+| Fault of `BatchStream` | Its own fix |
+|---|---|
+| It dialed only the configured endpoints, and ended after three `member replace`. | A second list of members |
+| It ended with an error from before a subscription that had worked, or counted a blocked consumer as an outage. | Clear the errors, and restart the timeout. |
+| Another cluster at a former endpoint ended it. | Count the members instead of the endpoints. |
+| A removed node's outdated members hid a revocation. | Count only those that a current node reported. |
+| It resumed by revision alone, and missed a replaced commit. | Keep the history hash, and ask for skipped ranges on a further connection. |
+
+It also knew nothing of epochs and successors, so a backup could not follow `recover`.
+
+## Options
+
+| Option | Verdict, by reasoning |
+|---|---|
+| Teach `BatchStream` the one-history rule | A second implementation of the rule that matters most. |
+| Run a mirror with a listener | A backup would hold all data, and a reload skips commits. |
+| Call the consumer on the client's loop | A blocked pipe would stop the heartbeats of all connections, which nodes take for congestion. |
+| Let the consumer pull | The backup reads whole snapshots on its thread, and would receive commits late meanwhile. |
+| `Subscription` with a `Subscriber` interface, and a `ChangeStream` that queues batches for another thread | Chosen. A full queue stops only the stream's socket. |
+
+The mirror's path for a batch is the same calls on the same thread; only the revision is now read through the interface.
+
+A backup stores its cluster id and `ClusterHistory`, which replace the term. So a loss is also detected across a gap, where no hash can be compared. `revert` then fails with `HISTORY_MISMATCH`,
+where it used to skip every row. A catalog of 0.5.0 has no history. Its hash is compared instead, and across a gap it is refused if a recovery skipped or may have replaced its last revision.
+
+## What the merge found
+
+Two fixes of `BatchStream` were missing from the mirror, and now serve all clients:
+
+- On an idle store, a node that had streamed for under 3 s still counted as tried. If its connection closed and the others had compacted, the mirror reloaded without asking it again.
+- A client that most members refused reported `NO_QUORUM` while a removed node at a configured endpoint still accepted it.
+
+## Tests
+
+`ChangeStreamTest` and `SubscriptionTest` on scripted nodes, and `StreamFailoverTest`, `LostHistoryTest` and the tests of recoveries on real ones.
