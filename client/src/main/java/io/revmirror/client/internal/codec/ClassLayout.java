@@ -111,7 +111,7 @@ final class ClassLayout {
         && decodedClass == type) {
       String typeIdName = findTypeIdName(bean.typeInfo());
       findUnreadMembers(properties, access, access.writtenNames(), typeIdName);
-      findUnwrittenMembers(access.writtenNames(), typeIdName, hasExcludedField);
+      findUnwrittenMembers(properties, access.writtenNames(), typeIdName, hasExcludedField);
       if (access.hasOnlyAnySetter() && hasExcludedField) {
         unwrittenNames.add(ANY_SETTER_NAME);
       }
@@ -152,20 +152,31 @@ final class ClassLayout {
   }
 
   /**
-   * A builder has methods that are no members, such as one that adds a single element. They can
-   * hide a change from the comparison only in an excluded field.
+   * A builder has methods that are no members. They can hide a change from the comparison only in
+   * an excluded field, which one that adds an element to a stored collection does not set.
    */
   private void findUnwrittenMembers(
-      Set<String> writtenNames, @Nullable String typeIdName, boolean hasExcludedField) {
+      List<Property> properties,
+      Set<String> writtenNames,
+      @Nullable String typeIdName,
+      boolean hasExcludedField) {
     for (ReadMember member : readMembers) {
       String name = member.name();
       if (readNames.contains(name) && !writtenNames.contains(name) && !name.equals(typeIdName)) {
         unstoredNames.add(name);
-        if (member.mutator() != Mutator.BUILDER || hasExcludedField) {
+        if (member.mutator() != Mutator.BUILDER
+            || (hasExcludedField && !isSingularName(name, properties))) {
           unwrittenNames.add(name);
         }
       }
     }
+  }
+
+  /** Returns whether {@code name} is the singular of a collection, as with Lombok's Singular. */
+  private static boolean isSingularName(String name, List<Property> properties) {
+    List<String> plurals = List.of(name + "s", name + "es", name.replaceFirst("y$", "ies"));
+    return properties.stream()
+        .anyMatch(property -> property.isCollection() && plurals.contains(property.name()));
   }
 
   /** A field that is stored is compared even if it is transient or ignored. */

@@ -12,6 +12,8 @@ import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.temporal.ChronoUnit;
 import java.util.Calendar;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +22,8 @@ import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.SortedSet;
+import java.util.Spliterator;
 import java.util.TimeZone;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -30,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Compares instances of the JDK's classes, whose fields cannot be opened. */
 final class JdkValues {
+  private static final String GUAVA_NATURAL_ORDER = "com.google.common.collect.NaturalOrdering";
+
   private JdkValues() {}
 
   /** Returns the content of an optional or atomic reference, and any other value itself. */
@@ -92,6 +98,26 @@ final class JdkValues {
       case CharSequence _ -> actual instanceof CharSequence && haveEqualText(expected, actual);
       default -> expected.getClass() == Object.class && actual.getClass() == Object.class;
     };
+  }
+
+  /**
+   * Returns the class of the comparator that sorts {@code collection}, or null for none or natural
+   * order. The spliterator reveals it also through an unmodifiable view.
+   */
+  static @Nullable Class<?> findComparatorClass(Collection<?> collection) {
+    Comparator<?> comparator =
+        collection instanceof SortedSet<?> set
+            ? set.comparator()
+            : findComparator(collection.spliterator());
+    return comparator == null
+            || comparator.equals(Comparator.naturalOrder())
+            || comparator.getClass().getName().equals(GUAVA_NATURAL_ORDER)
+        ? null
+        : comparator.getClass();
+  }
+
+  private static @Nullable Comparator<?> findComparator(Spliterator<?> spliterator) {
+    return spliterator.hasCharacteristics(Spliterator.SORTED) ? spliterator.getComparator() : null;
   }
 
   static boolean isTime(Object value) {

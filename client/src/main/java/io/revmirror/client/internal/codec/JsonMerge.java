@@ -4,6 +4,7 @@ import io.revmirror.client.internal.codec.JsonTree.ArrayTree;
 import io.revmirror.client.internal.codec.JsonTree.ObjectTree;
 import io.revmirror.client.internal.codec.JsonTree.Scalar;
 import java.io.IOException;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * under an equal non-null id. Any other change to an object with such data is refused, because JSON
  * cannot tell an edit, which must keep the data, from a replacement, which must not inherit it. For
  * the same reason such an object can be removed only by a put that writes no new object.
+ *
+ * <p>A new order of a map's keys is applied too, but does not count as a change in these rules.
  */
 final class JsonMerge {
   /** A removed part that has unknown data. */
@@ -52,13 +55,18 @@ final class JsonMerge {
           !updated.getId().isNullOrAbsent()
               && updated.getId().equals(part.getId())
               && object.sourceClass() == ((ObjectTree) part.known).sourceClass();
-      return mergeObject(part, updated, isRoot || hasEqualId || object.isMap());
+      return mergeObject(
+          part, updated, isRoot || hasEqualId || object.isMap() || part.known.equals(updated));
     }
     if (isMergeable && part.stored instanceof ArrayTree) {
       return mergeArray(part, updated.elements());
     }
-    recordRemoval(part);
-    hasNewObject |= updated.containsObject();
+    if (!part.known.equals(updated)) {
+      recordRemoval(part);
+      hasNewObject |= updated.containsObject();
+    } else if (part.stored.containsObject() && part.hasUnknownData()) {
+      throw createRefusal(part);
+    }
     return updated;
   }
 
@@ -79,12 +87,12 @@ final class JsonMerge {
     names.addAll(part.known.members().keySet());
     for (String name : names) {
       JsonTree value = updated.getMember(name);
-      if (value.equals(part.known.getMember(name))) {
+      if (value.equalsInKeyOrder(part.known.getMember(name))) {
         continue;
       }
       StoredPart member = part.getMember(name);
       // This member could identify the owner of the unknown data in the other members.
-      if (isRestricted && !member.hasUnknownData()) {
+      if (isRestricted && !member.hasUnknownData() && !value.equals(member.known)) {
         throw createRefusal(part);
       }
       // The unknown key could be another encoding of this one, such as "01" for 1.
@@ -101,7 +109,19 @@ final class JsonMerge {
         merged.put(name, mergedValue);
       }
     }
-    return new ObjectTree(merged);
+    return new ObjectTree(updated.isOrderedMap() ? orderKeys(merged, updated) : merged);
+  }
+
+  /** Orders the keys that {@code updated} has. The others keep their indexes. */
+  private static Map<String, JsonTree> orderKeys(Map<String, JsonTree> merged, JsonTree updated) {
+    Iterator<String> orderedKeys =
+        updated.members().keySet().stream().filter(merged::containsKey).iterator();
+    Map<String, JsonTree> ordered = new LinkedHashMap<>();
+    for (String mergedKey : merged.keySet()) {
+      String key = updated.members().containsKey(mergedKey) ? orderedKeys.next() : mergedKey;
+      ordered.put(key, merged.get(key));
+    }
+    return ordered;
   }
 
   private JsonTree mergeArray(StoredPart array, List<JsonTree> updated) throws IOException {
@@ -124,7 +144,9 @@ final class JsonMerge {
       for (StoredPart origin : origins) {
         merged.addStoredElement(
             origin,
-            origin.known.equals(value) ? origin.stored : mergeChangedPart(origin, value, false));
+            origin.known.equalsInKeyOrder(value)
+                ? origin.stored
+                : mergeChangedPart(origin, value, false));
       }
     }
     return merged.buildArray();

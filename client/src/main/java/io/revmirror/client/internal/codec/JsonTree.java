@@ -1,7 +1,9 @@
 package io.revmirror.client.internal.codec;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** A JSON value that keeps the order of members and the exact text of numbers. */
 sealed interface JsonTree {
@@ -45,6 +47,36 @@ sealed interface JsonTree {
         || elements().stream().anyMatch(JsonTree::containsObject);
   }
 
+  /** Returns whether this is a map whose order of keys the application may have chosen. */
+  default boolean isOrderedMap() {
+    return this instanceof ObjectTree object
+        && object.isMap()
+        && !ObjectTree.UNORDERED_MAP_CLASSES.contains(object.sourceClass());
+  }
+
+  /** Returns whether this equals {@code other}, and has the key order of its ordered maps. */
+  default boolean equalsInKeyOrder(JsonTree other) {
+    return equals(other) && hasKeyOrderOf(other);
+  }
+
+  private boolean hasKeyOrderOf(JsonTree equalTree) {
+    if (equalTree.isOrderedMap()
+        && !List.copyOf(members().keySet()).equals(List.copyOf(equalTree.members().keySet()))) {
+      return false;
+    }
+    for (Map.Entry<String, JsonTree> member : members().entrySet()) {
+      if (!member.getValue().hasKeyOrderOf(equalTree.getMember(member.getKey()))) {
+        return false;
+      }
+    }
+    for (int index = 0; index < elements().size(); index++) {
+      if (!getElement(index).hasKeyOrderOf(equalTree.getElement(index))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   record Scalar(String text, boolean isString) implements JsonTree {
     static final JsonTree NULL = new Scalar("null", false);
 
@@ -71,6 +103,9 @@ sealed interface JsonTree {
    * @param sourceClass the class that it was encoded from, or {@code Object}; ignored by equality
    */
   record ObjectTree(Map<String, JsonTree> members, Class<?> sourceClass) implements JsonTree {
+    private static final List<Class<?>> UNORDERED_MAP_CLASSES =
+        List.of(HashMap.class, ConcurrentHashMap.class, Map.of().getClass());
+
     ObjectTree(Map<String, JsonTree> members) {
       this(members, Object.class);
     }

@@ -40,7 +40,7 @@ final class RowMerger {
       }
       JsonTree known = encodeTree(storedValue, inclusion);
       JsonTree updated = encodeTree(value, inclusion);
-      if (known.equals(updated)) {
+      if (known.equalsInKeyOrder(updated)) {
         return storedBytes.clone();
       }
       StoredPart root =

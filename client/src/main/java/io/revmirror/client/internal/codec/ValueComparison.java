@@ -51,6 +51,11 @@ final class ValueComparison {
           "",
           "would read back with another value; give it a getter and a setter or creator parameter that keep its value, or mark it transient or @JsonIgnore if it need not be stored");
 
+  private static final Difference OTHER_COMPARATOR =
+      new Difference(
+          "",
+          "would read back without its comparator, which decides its order and what it contains; apply the comparator in the setter or constructor, or put a collection without one");
+
   private record IdentityPair(Object expected, Object actual) {
     @Override
     public boolean equals(Object other) {
@@ -263,6 +268,9 @@ final class ValueComparison {
 
   private @Nullable Difference compareMaps(Map<?, ?> expected, Map<?, ?> actual)
       throws IOException {
+    if (!hasSameComparator(expected.keySet(), actual.keySet())) {
+      return OTHER_COMPARATOR;
+    }
     Difference difference = compareUnordered(expected.entrySet(), actual.entrySet());
     return difference != null ? difference : compareCollectionFields(expected, actual);
   }
@@ -278,11 +286,20 @@ final class ValueComparison {
 
   private @Nullable Difference compareCollections(Collection<?> expected, Collection<?> actual)
       throws IOException {
+    if (expected instanceof Set && !hasSameComparator(expected, actual)) {
+      return OTHER_COMPARATOR;
+    }
     Difference difference =
         isOrdered(expected) && isOrdered(actual)
             ? compareOrdered(expected, actual)
             : compareUnordered(expected, actual);
     return difference != null ? difference : compareCollectionFields(expected, actual);
+  }
+
+  /** Comparators seldom implement {@code equals}, so only their classes are compared. */
+  private static boolean hasSameComparator(Collection<?> expected, Collection<?> actual) {
+    Class<?> comparatorClass = JdkValues.findComparatorClass(expected);
+    return comparatorClass == null || comparatorClass == JdkValues.findComparatorClass(actual);
   }
 
   private static boolean isOrdered(Collection<?> collection) {

@@ -471,6 +471,9 @@ final class RoundTripClasses {
     private final String name;
     private final List<String> roles;
 
+    /** Generated for a cached {@code hashCode}. */
+    transient int hashCodeCache;
+
     private Built(String name, List<String> roles) {
       this.name = name;
       this.roles = roles;
