@@ -100,6 +100,11 @@ record CsvHeader(List<String> names, char delimiter, boolean isPadded, QuoteMode
     return names.lastIndexOf(listNamedColumns().getLast()) + 1;
   }
 
+  /** Returns the stripped cells of the row {@code text}, or none if its quotes are malformed. */
+  List<String> splitCells(String text) throws IOException {
+    return splitNames(text, delimiter, quoteMode);
+  }
+
   CsvParser createRowParser(Reader reader) throws IOException {
     return createParser(reader, delimiter, isPadded, quoteMode);
   }

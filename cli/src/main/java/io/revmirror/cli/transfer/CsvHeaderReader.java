@@ -3,6 +3,8 @@ package io.revmirror.cli.transfer;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Reader;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Reads a CSV file up to the end of its header. Unless the options give its line, the header is the
@@ -37,16 +39,20 @@ final class CsvHeaderReader {
     if (givenLine != null) {
       return readHeaderAtLine(givenLine);
     }
+    List<String> titles = new ArrayList<>();
     while (lineNumber < MAX_HEADER_LINE) {
       headerLine = lineNumber + 1;
-      CsvHeader header = CsvHeader.parseHeader(readRowText(), options);
+      String text = readRowText();
+      CsvHeader header = CsvHeader.parseHeader(text, options);
       if (header != null) {
         // The columns of an export are fixed, so CsvMapping refuses a title in their place.
         if (options.keyTemplate() != null) {
           requireNoSecondHeader();
+          requireNoRowAbove(header, titles);
         }
         return header;
       }
+      titles.add(text);
     }
     lineNumber = 1;
     throw new IllegalArgumentException(
@@ -97,6 +103,29 @@ final class CsvHeaderReader {
             "line %1$d and line %2$d both have %3$s, so either could be the header; pass --header-line %1$d if line %2$d is data, or --header-line %2$d if line %1$d is a title"
                 .formatted(headerLine, startLine, describeKeyColumns()));
       }
+    }
+  }
+
+  /**
+   * Refuses a header that could be a data row with a cell that equals the key column's name, as in
+   * a file that has no header or no such column. One label with its value is a common title.
+   */
+  private void requireNoRowAbove(CsvHeader header, List<String> titles) throws IOException {
+    int columnCount = header.listNamedColumns().size();
+    int rowCount = 0;
+    for (String title : titles.reversed()) {
+      List<String> cells = header.splitCells(title);
+      if (cells.stream().allMatch(String::isEmpty)) {
+        break;
+      }
+      if (cells.stream().filter(cell -> !cell.isEmpty()).count() == columnCount) {
+        rowCount++;
+      }
+    }
+    if (columnCount > 1 && rowCount > (columnCount == 2 ? 1 : 0)) {
+      throw new IllegalArgumentException(
+          "line %1$d has %2$s, but the lines above it have as many cells, so it could be data; check the key column's name, add a header, or pass --header-line %1$d if those lines are titles"
+              .formatted(headerLine, describeKeyColumns()));
     }
   }
 

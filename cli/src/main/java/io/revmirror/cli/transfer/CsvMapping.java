@@ -27,6 +27,7 @@ final class CsvMapping {
   private final CsvHeader header;
   private final @Nullable KeyTemplate keyTemplate;
   private final int[] keyColumns;
+  private final boolean isHeaderLineGiven;
   private final int keyEncodingColumn;
   private final int valueColumn;
   private final int valueEncodingColumn;
@@ -46,6 +47,7 @@ final class CsvMapping {
   CsvMapping(CsvHeader header, CsvOptions options, Consumer<Consumer<List<String>>> rowScanner) {
     this.header = header;
     keyTemplate = options.keyTemplate();
+    isHeaderLineGiven = options.headerLine() != null;
     keyColumns = options.listKeyColumns().stream().mapToInt(header::requireColumn).toArray();
     keyEncodingColumn = keyTemplate == null ? header.findColumn("key_encoding") : -1;
     valueColumn = keyTemplate == null ? header.requireColumn("value") : -1;
@@ -132,8 +134,8 @@ final class CsvMapping {
       throw new IllegalArgumentException(
           "the row starts with a byte order mark, as the header of an appended file does; remove the header or the mark");
     }
-    if (hasKeyColumnName(cells) && isRepeatedHeader(cells)) {
-      throw new IllegalArgumentException("the row repeats the header");
+    if (hasKeyColumnName(cells)) {
+      requireNoHeader(cells);
     }
     requireNamedCells(cells);
     for (int column = 0; column < cells.size(); column++) {
@@ -142,6 +144,22 @@ final class CsvMapping {
             "column %d has '%.80s' but no name in the header"
                 .formatted(column + 1, cells.get(column)));
       }
+    }
+  }
+
+  private void requireNoHeader(List<String> cells) {
+    if (isRepeatedHeader(cells)) {
+      throw new IllegalArgumentException("the row repeats the header");
+    }
+    if (keyTemplate != null
+        && !isHeaderLineGiven
+        && Arrays.stream(keyColumns)
+            .allMatch(
+                column ->
+                    column < cells.size()
+                        && cells.get(column).equals(header.names().get(column)))) {
+      throw new IllegalArgumentException(
+          "the row's key is the key column's name, as in the header of a second table; import that table separately, or pass --header-line if the row is data");
     }
   }
 

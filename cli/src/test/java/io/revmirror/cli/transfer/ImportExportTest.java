@@ -232,6 +232,49 @@ class ImportExportTest {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ann,admin\nbob,owner\ncy,user\ndan,viewer\n",
+        "user_id,role\nann,admin\nbob,user\ncy,viewer\n",
+        "name;kind;team\nann;;a\nbob;user;b\ncy;service;c\n",
+        "Staff\nname,kind,team\nbob,user,b\ncy,service,c\n"
+      })
+  void dataRowIsNotTakenForTheHeader(String content) throws IOException {
+    String prefix = UUID.randomUUID() + "/";
+    String options = "--key-field=user --prefix=" + prefix;
+    assertThat(importText("a.csv", content, options).waitForError())
+        .contains("it could be data", "--header-line 3");
+    assertThat(readRows(prefix)).isEmpty();
+    importText("a.csv", content, options + " --header-line=3").waitForOutput();
+    assertThat(readRows(prefix)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Exported,today\n", "Report,Fleet\nExported,today\n,\n"})
+  void titleMayHaveALabelAndAValue(String title) throws IOException {
+    String prefix = UUID.randomUUID() + "/";
+    importText("a.csv", title + "id,owner\n1,acme\n", "--key-field=id --prefix=" + prefix)
+        .waitForOutput();
+    assertThat(readRows(prefix)).containsOnlyKeys("1");
+  }
+
+  @Test
+  void headerOfASecondTableIsRefusedBeyondTheLookahead() throws IOException {
+    StringBuilder content = new StringBuilder("id,role\n");
+    for (int index = 0; index < 25; index++) {
+      content.append(index).append(",viewer\n");
+    }
+    content.append("\nid,team\nann,admin\n");
+    String prefix = UUID.randomUUID() + "/";
+    String options = "--key-field=id --prefix=" + prefix;
+    assertThat(importText("a.csv", content.toString(), options).waitForError())
+        .contains("line 28", "second table");
+    assertThat(readRows(prefix)).hasSize(25);
+    importText("a.csv", content.toString(), options + " --header-line=1").waitForOutput();
+    assertThat(readRows(prefix)).hasSize(27);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1, 2, 30})
   void headerLineSkipsAnyTitle(int titleCount) throws IOException {
     String prefix = UUID.randomUUID() + "/";
