@@ -2,6 +2,7 @@ package io.revmirror.server.service;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.revmirror.protocol.admin.RecoveryStatusRequest;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.protocol.ErrorCode;
@@ -82,7 +83,7 @@ public final class AuditLog {
       description =
           commit.writes().size() == 1 ? describeIndexChange(commit.writes().getFirst()) : null;
     } else if (request instanceof AdminRequest
-        && !(request instanceof StatusRequest || request instanceof SafeToStopRequest)) {
+        && !(request instanceof StatusRequest || request instanceof RecoveryStatusRequest || request instanceof SafeToStopRequest)) {
       description = request.toString();
     }
     if (description != null) {

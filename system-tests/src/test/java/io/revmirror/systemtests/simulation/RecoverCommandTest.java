@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.revmirror.engine.disk.SimulatedDisk;
 import io.revmirror.client.CommitResult;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.admin.AdminClient;
@@ -335,6 +336,53 @@ class RecoverCommandTest extends RecoveryFixture {
 
     assertThat(plan.previousClusterId()).isEqualTo(secondId);
     assertRecovered(plan.clusterId(), List.of(1, 2, 3));
+  }
+
+  @Test
+  void votersThatMovedAtOnceAreRecoveredAtTheirNewEndpoints() throws IOException {
+    nodeIds.forEach(id -> fleet.getNodeMachine(id).losePower());
+    for (int nodeId : nodeIds) {
+      fleet.moveNode(nodeId);
+    }
+    rebootOnly(nodeIds);
+    AdminClient client = new DefaultAdminClient(fleet.getEndpoints(), process);
+
+    waitForResult(startRecovery(client, List.of()));
+
+    waitForResult(client.waitUntilReady(TIMEOUT));
+    assertThat(readValue(connectClient())).contains("saved");
+  }
+
+  /** Node 5 has a checkpoint with lost commits, or the longer log of a lost recovery. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void absentNodeWithLostCommitsNeverServesThem(boolean hasEarlierRecovery) throws IOException {
+    SimulatedDisk.Image oldDisk = fleet.getNodeMachine(1).getDisk().copyImage();
+    if (hasEarlierRecovery) {
+      restartWithOldDisk(oldDisk, nodeIds);
+      recoverWithout(List.of());
+    }
+    putValue(connectClient(), "lost");
+    waitForResult(admin.compact(TIMEOUT));
+    fleet.getNodeMachine(5).killProcess();
+    restartWithOldDisk(oldDisk, REMAINING_IDS);
+    UUID clusterId = recoverWithout(ABSENT_IDS).plan().clusterId();
+    long term = getStatus(1).topology().term();
+
+    fleet.startNode(5);
+
+    assertThat(fleet.scheduler.runUntil(fleet.getNode(5)::isReady, SECONDS.toNanos(10))).isFalse();
+    assertThat(getStatus(1).topology().term()).isEqualTo(term);
+    assertThat(REMAINING_IDS).allMatch(id -> getStatus(id).clusterId().equals(clusterId));
+    assertThat(REMAINING_IDS).allMatch(id -> fleet.getNode(id).isReady());
+    assertThat(readValue(connectClient())).contains("saved");
+  }
+
+  private void restartWithOldDisk(SimulatedDisk.Image oldDisk, List<Integer> startedIds)
+      throws IOException {
+    startedIds.forEach(this::wipeDisk);
+    fleet.getNodeMachine(1).getDisk().restoreImage(oldDisk);
+    startNodes(startedIds);
   }
 
   private void rebootWithOutdatedNode() throws IOException {
