@@ -9,6 +9,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [consensus](consensus.md): Write our own Raft core, because no library tried both runs in a simulator and keeps an old disk from voting.
 - [rejoin-rule](rejoin-rule.md): A restarted node votes only if a memory-backed marker vouches for its disk, or once it has been admitted again.
 - [identity](identity.md): Disks remember their incarnations, and elections count nodes that may have become voters, which fences former hosts.
+- [recover](recover.md): `recover` continues the most current log under a new cluster id, and renumbers the rows of its unconfirmed tail once.
 - [peer-acknowledgements](peer-acknowledgements.md): Voters announce their syncs to all followers, which saves one of a commit's five network trips.
 - [failover](failover.md): Every node warms up the leader's code at its start; the election timeout stays.
 - [slow-leader](slow-leader.md): Nodes share their round trips, and leadership moves to a clearly faster node unless the leader is merely busy.
@@ -153,7 +154,6 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-aborted-scan-conflicts-beyond-limit](bug-aborted-scan-conflicts-beyond-limit.md): Open: a limited scan that ends with an exception conflicts with rows beyond its limit.
 - [bug-aborted-scan-leaks-view](bug-aborted-scan-leaks-view.md): A `StoreClient` scan that ended with an exception leaked its view, until the node refused every read of that client.
 - [bug-absent-delete-refused-at-disk-quota](bug-absent-delete-refused-at-disk-quota.md): At the disk quota without headroom, a delete that found no row was refused
-- [bug-absent-node-serves-abandoned-history](bug-absent-node-serves-abandoned-history.md): A node that returned after `vouch --absent` served commits that the vouch had lost, also to fresh reads.
 - [bug-admin-calls-sent-once](bug-admin-calls-sent-once.md): `vouch` and `verify` failed when a connection closed, and a repeated `member replace` failed after it had taken effect.
 - [bug-array-product-stalls-leader](bug-array-product-stalls-leader.md): Small rows with several indexed arrays stalled the consensus thread and caused repeated leader changes.
 - [bug-async-transaction-yields](bug-async-transaction-yields.md): `transactAsync` on a mirror blocked its caller for up to a second while the event loop was starved.
@@ -218,7 +218,6 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-etcd-parsed-requests](bug-etcd-parsed-requests.md): Concurrent etcd transactions with many operations exhausted a node's heap.
 - [bug-etcd-request-logs-stack-trace](bug-etcd-request-logs-stack-trace.md): An oversized or malformed etcd request logged a stack trace.
 - [bug-etcd-watch-stream-undercharged](bug-etcd-watch-stream-undercharged.md): etcd watch streams retained about 380 MiB under the budget of 256 MiB.
-- [bug-etcd-watch-survives-vouch](bug-etcd-watch-survives-vouch.md): An etcd watcher that resumed during a `vouch` kept the lost commits, without the compaction error.
 - [bug-executor-deadlocks-client](bug-executor-deadlocks-client.md): A bounded, blocking or direct executor deadlocked the client, so futures never timed out and `close()` hung.
 - [bug-expired-leader-certificate](bug-expired-leader-certificate.md): A leader with an expired certificate stayed leader, so no new client could write although a majority had valid certificates.
 - [bug-expiry-keeps-damaged-snapshot](bug-expiry-keeps-damaged-snapshot.md): A continuous backup expired its last good snapshot, kept a damaged one and reported no loss.
@@ -233,7 +232,6 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-full-disk-after-restart](bug-full-disk-after-restart.md): Nodes that exited with a full disk stayed full after a restart
 - [bug-full-session-table-blocks-resolution](bug-full-session-table-blocks-resolution.md): An id without an outcome could not be resolved while the session table or its session was full.
 - [bug-get-changes-shares-arrays](bug-get-changes-shares-arrays.md): Repeated calls of `CommitEvent.getChanges` returned the same byte arrays.
-- [bug-guard-matches-abandoned-write](bug-guard-matches-abandoned-write.md): After a `vouch`, a guard on a lost commit's mod revision matched an abandoned write of the same key and revision.
 - [bug-guard-on-revision-zero](bug-guard-on-revision-zero.md): `requireModRevision(key, 0)` passes for an absent row, which is intended.
 - [bug-health-checks-ignore-stalled-disk](bug-health-checks-ignore-stalled-disk.md): `safe-to-stop` and `ready` counted a follower whose disk synced nothing, and the approved stop ended all commits.
 - [bug-held-history-counts-against-quota](bug-held-history-counts-against-quota.md): History that a slow reader held counted against the disk quota, so writes were refused early
@@ -268,8 +266,6 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-list-indexes-not-validated](bug-list-indexes-not-validated.md): A transaction that listed the indexes, or caught a query's failure, committed although the indexes had changed.
 - [bug-listed-indexes-share-arrays](bug-listed-indexes-share-arrays.md): `listIndexes()` on a mirror returned the arrays of the mirror's own catalog.
 - [bug-listener-outlives-mirror](bug-listener-outlives-mirror.md): A listener received its backlog after `Mirror.close()`.
-- [bug-lost-probe-keeps-mirror-stale](bug-lost-probe-keeps-mirror-stale.md): After a vouch, a probe of a lost revision kept a mirror `STALE`, or made it report a digest mismatch and reload.
-- [bug-lost-revision-looked-confirmed](bug-lost-revision-looked-confirmed.md): After a `vouch` skipped the lost revisions, a process that had seen one continued, and a barrier or `readAtLeast` for one succeeded.
 - [bug-many-unknown-outcomes-expire](bug-many-unknown-outcomes-expire.md): A client's oldest unknown outcomes expired early once it had more than 262,144.
 - [bug-merge-alters-ignored-data](bug-merge-alters-ignored-data.md): A merge moved skipped array elements to the end, and gave a replacement object the read-only member of its predecessor.
 - [bug-missing-checkpoint-cause](bug-missing-checkpoint-cause.md): `backup` and `compact` did not name a node's full disk as the cause of their failure.
@@ -294,15 +290,11 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-range-read-starves](bug-range-read-starves.md): A transaction that read a range or an index entry never committed while one row in it was hot.
 - [bug-read-burst-not-retryable](bug-read-burst-not-retryable.md): A burst of reads on a `StoreClient` failed with the non-retryable `LIMIT_EXCEEDED`.
 - [bug-read-error-stops-start](bug-read-error-stops-start.md): Open: a read error in a checkpoint, log segment or state file stops every start of the node.
-- [bug-refusal-claims-kept-commit-is-lost](bug-refusal-claims-kept-commit-is-lost.md): After a `vouch` that lost nothing, a refusal said that a kept commit was lost.
 - [bug-reinstate-with-silent-node](bug-reinstate-with-silent-node.md): Not reproduced: `identity reinstate` was suspected to fail on every attempt while one node is silent.
 - [bug-renewal-of-copied-certificate](bug-renewal-of-copied-certificate.md): `certs renew` wrote an admin key into the directory of a reader that held a copy of the admin's public certificate.
-- [bug-renumbering-before-admission](bug-renumbering-before-admission.md): An expired commit, or one of a revoked identity, renumbered the row of its guard.
-- [bug-renumbering-exceeds-commit-limit](bug-renumbering-exceeds-commit-limit.md): With `max-commit-bytes` at 8 MiB, a renumbering could exceed the limit on every retry.
 - [bug-repeated-increments-too-large](bug-repeated-increments-too-large.md): Open: a transaction with 1,100 increments of one 15 KB row fails with `COMMIT_TOO_LARGE`.
 - [bug-resolve-inside-body](bug-resolve-inside-body.md): `resolveCommit` and `waitForPropagation` worked inside a transaction body.
 - [bug-restore-confirms-omitted-revision](bug-restore-confirms-omitted-revision.md): After a restore, a barrier or minimum revision confirmed a commit that the backup lacked.
-- [bug-restore-forgets-ambiguous-revisions](bug-restore-forgets-ambiguous-revisions.md): After a `vouch` and a `restore`, a guard on a lost commit's revision matched the abandoned write again.
 - [bug-restore-of-revoked-node](bug-restore-of-revoked-node.md): A restored cluster never started if a founding node had a revoked name, and `ready` named a false cause.
 - [bug-restore-of-unlisted-snapshot](bug-restore-of-unlisted-snapshot.md): `restore` of a snapshot that the catalog beside it did not list restored other rows.
 - [bug-resumed-watches-exhaust-heap](bug-resumed-watches-exhaust-heap.md): Watches and subscribers that resumed from the log each held their own copy of it, and exhausted the heap of one node after another.
@@ -314,7 +306,6 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-revert-with-damaged-snapshot](bug-revert-with-damaged-snapshot.md): `revert` failed on a damaged snapshot for which an earlier one could substitute.
 - [bug-revert-with-truncated-segment](bug-revert-with-truncated-segment.md): With a truncated segment, `revert` left a job's rows and counted them as needing no change.
 - [bug-revert-with-unreadable-file](bug-revert-with-unreadable-file.md): `revert`, `export` and `restore` failed on an unreadable backup file that the request did not need.
-- [bug-revisions-reused](bug-revisions-reused.md): New commits took the revisions of those that a `vouch` had lost, and a restore with a slow clock could do the same.
 - [bug-revocation-during-revert](bug-revocation-during-revert.md): A running `revert --yes` restored grants after their revocation by index, also after the propagation barrier.
 - [bug-revocation-missing-from-backup](bug-revocation-missing-from-backup.md): A continuous backup could hold a commit but lack the identity revocation before it.
 - [bug-revoke-member-identity](bug-revoke-member-identity.md): `identity revoke` accepted the identity of a voter that was down, which then could not rejoin.
@@ -323,7 +314,6 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-session-outcomes-unbounded](bug-session-outcomes-unbounded.md): The outcomes of closed clients grew until no node could download a checkpoint, and then until every checkpoint failed and filled the disk.
 - [bug-signal-after-file-creation](bug-signal-after-file-creation.md): A signalled `export` or `backup` exited with 1 although its complete file existed.
 - [bug-simulation-depends-on-cores](bug-simulation-depends-on-cores.md): A simulation seed's events depended on the number of cores, and seed 4301448 failed on six.
-- [bug-skipped-minimum-revision](bug-skipped-minimum-revision.md): Not reproduced: `readAtLeast` for the revision after the last one before a lossless `vouch` makes the process refuse other calls.
 - [bug-stack-overflow-pins-memory](bug-stack-overflow-pins-memory.md): A `StackOverflowError` in a read callback left a mirror with unbounded memory, an endless reload and a `close()` that hung.
 - [bug-stale-transaction-results](bug-stale-transaction-results.md): On a lagging mirror, `getRevision()` in a writing body, an exception of `beforeCommit` and an `UnavailableException` of the body were stale.
 - [bug-status-page-on-starting-node](bug-status-page-on-starting-node.md): A node that had not joined yet showed the status of the whole cluster to a revoked identity.
@@ -345,9 +335,6 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-untrue-command-results](bug-untrue-command-results.md): Some commands printed untrue messages or exit codes.
 - [bug-upgrade-reinstates-identity](bug-upgrade-reinstates-identity.md): The upgrade reinstated a revoked certificate that has several common names.
 - [bug-verify-through-alias](bug-verify-through-alias.md): `verify` succeeded for an unreachable member whose endpoint led to another node.
-- [bug-version-matches-lost-commit](bug-version-matches-lost-commit.md): Open: after a `vouch` that loses commits, later writes give a row the `version` of a lost commit.
-- [bug-vouch-applies-abandoned-write](bug-vouch-applies-abandoned-write.md): Open: a `vouch` that loses commits can apply a write that was resolved as "not committed", and with a rolled-back disk it confirms that write's revision.
-- [bug-vouch-commits-abandoned-tail](bug-vouch-commits-abandoned-tail.md): A `vouch` committed a former leader's abandoned entries at the revisions of lost commits, which then counted as kept.
 - [bug-watch-across-failover](bug-watch-across-failover.md): A leader crash ended `etcdctl watch` instead of letting it resume.
 - [bug-watch-continues-after-replaced-commit](bug-watch-continues-after-replaced-commit.md): `watch` continued after a `vouch` had replaced a commit that it had printed.
 - [bug-weakened-tests](bug-weakened-tests.md): Three tests had become weaker than the checks that they replaced.

@@ -1,6 +1,6 @@
 # `watch` continued after a `vouch` had replaced a commit that it had printed.
 
-A model testing vouches found it on real processes, also in 0.4.0. A watch printed a revocation, and a vouch committed [an abandoned put](bug-vouch-commits-abandoned-tail.md) at that revision.
+A model testing vouches found it on real processes, also in 0.4.0. A watch printed a revocation, and a vouch committed [an abandoned put](recover.md) at that revision.
 The watch continued without printing the put, and so did a new `watch --after` that revision.
 
 **Cause.** A watch resumed by its revision alone. Only a backup and `revert` compared history hashes.

@@ -5,8 +5,12 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.revmirror.cli.cluster.ClusterLayout;
+import io.revmirror.cli.cluster.FileTrees;
 import io.revmirror.cli.cluster.LocalCluster;
+import io.revmirror.protocol.Endpoint;
 import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -104,6 +108,49 @@ class LocalClusterTest {
     JsonNode outcome = runForJson("resolve", commit.get("transaction_id").asText());
     assertThat(outcome.get("committed").asBoolean()).isTrue();
     assertThat(outcome.get("revision").asLong()).isEqualTo(commit.get("revision").asLong());
+  }
+
+  @Test
+  void recoversWithoutALostNodeWhileAMirrorRuns() throws Exception {
+    JsonNode commit = runForJson("put key saved");
+    try (MirrorShell shell = new MirrorShell(cluster.getEndpoints())) {
+      assertThat(waitForValues(shell, "get key")).containsExactly("saved");
+      cluster.close();
+      FileTrees.deleteTree(cluster.getMarkerDirectory());
+      cluster.startNode(1);
+      cluster.startNode(2);
+
+      JsonNode preview = runForJson("recover --absent 3");
+      JsonNode result = runForJson("recover --absent 3 --yes");
+
+      assertThat(preview.path("cluster_id").isTextual()).isFalse();
+      assertThat(result.get("previous_cluster_id").asText())
+          .isEqualTo(cluster.getLayout().clusterId().toString());
+      assertThat(result.get("may_lose_commits").asBoolean()).isFalse();
+      assertThat(runForJson("status").get("cluster_id")).isEqualTo(result.get("cluster_id"));
+      assertThat(runForError("recover --absent 3 --yes")).isEqualTo("PRECONDITION_FAILED");
+      assertThat(waitForValues(shell, "get key --fresh")).containsExactly("saved");
+    }
+    assertThat(runForJson("resolve", commit.get("transaction_id").asText()).get("revision"))
+        .isEqualTo(commit.get("revision"));
+    // The other two ports of the process serve the new cluster.
+    URI readiness =
+        URI.create("http://" + cluster.getLayout().getHttpEndpoints().getFirst() + "/readyz");
+    Endpoint etcdEndpoint = cluster.getLayout().getEtcdEndpoints().getFirst();
+    await()
+        .atMost(TIMEOUT)
+        .ignoreExceptions()
+        .untilAsserted(
+            () -> {
+              readiness.toURL().openStream().close();
+              new Socket(etcdEndpoint.host(), etcdEndpoint.port()).close();
+            });
+
+    cluster.startAll();
+    await().atMost(TIMEOUT).until(() -> !cluster.isRunning(3));
+    cluster.stopAll();
+    cluster.startAll();
+    assertThat(runForJson("get key").findValuesAsText("value")).containsExactly("saved");
   }
 
   /** Returns the values of the first result of {@code line} that is not an error. */

@@ -13,8 +13,11 @@ import io.revmirror.protocol.admin.NodeRole;
 import io.revmirror.protocol.admin.NodeStatus;
 import io.revmirror.server.NodeConfig;
 import io.revmirror.server.StoreNode;
+import io.revmirror.server.disk.DataDirectory;
+import io.revmirror.server.disk.NodeIdentity;
 import io.revmirror.server.storage.StorageConfig;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -116,15 +119,24 @@ public final class LocalCluster implements AutoCloseable {
         .pid();
   }
 
-  /** Starts the nodes that are not running, and waits until they answer and there is a leader. */
+  /**
+   * Starts the nodes that are not running, and waits until they answer and there is a leader. Nodes
+   * that were absent from a recovery may exit.
+   */
   public void startAll() throws IOException {
-    startNodes(layout.getNodeIds());
+    for (int nodeId : startNodes(layout.getNodeIds())) {
+      if (!DataDirectory.isReplaced(new LocalDisk(), getDataDirectory(nodeId))) {
+        throw createExitFailure(nodeId);
+      }
+    }
     waitForLeader();
   }
 
   /** Starts a node unless it is running, and waits until it answers. */
   public void startNode(int nodeId) throws IOException {
-    startNodes(List.of(nodeId));
+    if (!startNodes(List.of(nodeId)).isEmpty()) {
+      throw createExitFailure(nodeId);
+    }
   }
 
   /** Waits until there is a leader, and returns its id. */
@@ -186,13 +198,15 @@ public final class LocalCluster implements AutoCloseable {
     return options;
   }
 
-  private void startNodes(List<Integer> nodeIds) throws IOException {
+  /** Returns the nodes that exited instead of answering. */
+  private List<Integer> startNodes(List<Integer> nodeIds) throws IOException {
     List<Integer> stoppedIds = nodeIds.stream().filter(id -> !isRunning(id)).toList();
     for (int nodeId : stoppedIds) {
       ShutdownDelay.runAtomically(
           () -> getProcess(nodeId).start(getServerOptions(nodeId), isDetached));
     }
     stoppedIds.forEach(this::waitUntilAnswering);
+    return stoppedIds.stream().filter(id -> !isRunning(id)).toList();
   }
 
   private void waitUntilAnswering(int nodeId) {
@@ -205,13 +219,14 @@ public final class LocalCluster implements AutoCloseable {
                   || admin.getStatus().join().nodes().stream()
                       .anyMatch(report -> isAnswerOf(nodeId, report)));
     }
-    if (!isRunning(nodeId)) {
-      NodeProcess process = getProcess(nodeId);
-      throw new CommandException(
-          ErrorCode.UNAVAILABLE,
-          "node %d exited: %s (see %s)"
-              .formatted(nodeId, process.readLastLogLine(), process.getLogFile()));
-    }
+  }
+
+  private CommandException createExitFailure(int nodeId) {
+    NodeProcess process = getProcess(nodeId);
+    return new CommandException(
+        ErrorCode.UNAVAILABLE,
+        "node %d exited: %s (see %s)"
+            .formatted(nodeId, process.readLastLogLine(), process.getLogFile()));
   }
 
   /** A starting node may not know its cluster id yet. Any other must not be of another cluster. */
@@ -219,7 +234,17 @@ public final class LocalCluster implements AutoCloseable {
     NodeStatus status = DefaultNodeReport.getStatus(report);
     return report.endpoint().equals(getEndpoints().get(nodeId - 1))
         && (report.role() == NodeRole.STARTING
-            || (status != null && status.clusterId().equals(layout.clusterId())));
+            || (status != null && status.clusterId().equals(readClusterId(nodeId))));
+  }
+
+  /** A recovery replaces the id with which the nodes were formatted. */
+  private UUID readClusterId(int nodeId) {
+    try {
+      NodeIdentity identity = DataDirectory.readIdentity(new LocalDisk(), getDataDirectory(nodeId));
+      return identity == null ? layout.clusterId() : identity.clusterId();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private NodeProcess getProcess(int nodeId) {

@@ -55,7 +55,10 @@ class AdminCommandsTest {
     assertThat(runForError("safe-to-stop 1")).isEqualTo("NOT_READY");
     assertThat(runForError("ready --timeout 0")).isEqualTo("NOT_READY");
     assertThat(runForError("recover --absent 3 --yes")).isEqualTo("PRECONDITION_FAILED");
-    assertThat(CommandRun.start(cluster.getEndpoints(), "vouch", "--absent", 3).waitForError())
+    assertThat(
+            CommandRun.startWithJson(cluster.getEndpoints(), "vouch --absent 3")
+                .waitForJson(2)
+                .toString())
         .contains("`revmirror recover --absent 3`");
 
     cluster.close();

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param predecessorIds the clusters whose recovery the node has applied, oldest first
  * @param plan the recovery by which the node entered {@code clusterId}, if any
  * @param configuredMembers the {@code members} of the node's configuration
+ * @param incarnationsHash identifies the incarnations in the last membership of {@code log}
  * @param committedRevision the revision through which {@code log} is known to be committed
  * @param isDamaged whether the disk counts as damaged in elections of {@code clusterId}
  * @param isIntact whether the disk is not known to have lost entries of {@link #getLogClusterId}
@@ -30,6 +31,7 @@ public record RecoveryStatus(
     List<Member> configuredMembers,
     List<Integer> removedIds,
     LogStatus log,
+    long incarnationsHash,
     long committedRevision,
     boolean isDamaged,
     boolean isIntact,
@@ -46,6 +48,7 @@ public record RecoveryStatus(
         reader.readList(Member::readFrom),
         reader.readList(ByteReader::readVarInt),
         LogStatus.readFrom(reader),
+        reader.readLong(),
         reader.readVarLong(),
         reader.readBoolean(),
         reader.readBoolean(),
@@ -69,6 +72,7 @@ public record RecoveryStatus(
         .writeList(removedIds, (id, output) -> output.writeVarInt(id));
     log.writeTo(writer);
     writer
+        .writeLong(incarnationsHash)
         .writeVarLong(committedRevision)
         .writeBoolean(isDamaged)
         .writeBoolean(isIntact)

@@ -123,6 +123,8 @@ final class RecoveryService {
             position.term(),
             position.index(),
             Math.max(appliedRevision, storage.getLogIndex().getLastRevision())),
+        // Incarnations are random, so their sum is a hash.
+        raft.getMembership().incarnationsById().values().stream().mapToLong(Long::longValue).sum(),
         Math.max(
             appliedRevision, storage.getCommitHint().getCommittedRevision(storage.getLogIndex())),
         isDamaged,

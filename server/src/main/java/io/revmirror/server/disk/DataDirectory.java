@@ -167,6 +167,11 @@ public final class DataDirectory implements Closeable {
     recovery = record;
   }
 
+  /** Returns whether {@link #markReplaced} was called for the directory. */
+  public static boolean isReplaced(Disk disk, Path path) throws IOException {
+    return disk.exists(path.resolve(SUCCESSOR_FILE));
+  }
+
   /** Makes every later start fail, and returns the explanation. */
   public String markReplaced(UUID successorId) throws IOException {
     writeState(SUCCESSOR_FILE, new ByteWriter().writeUuid(successorId));

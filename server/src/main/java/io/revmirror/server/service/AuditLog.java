@@ -2,13 +2,13 @@ package io.revmirror.server.service;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.revmirror.protocol.admin.RecoveryStatusRequest;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.admin.AdminRequest;
+import io.revmirror.protocol.admin.RecoveryStatusRequest;
 import io.revmirror.protocol.admin.SafeToStopRequest;
 import io.revmirror.protocol.admin.StatusRequest;
 import io.revmirror.protocol.commit.CommitRequest;
@@ -83,7 +83,9 @@ public final class AuditLog {
       description =
           commit.writes().size() == 1 ? describeIndexChange(commit.writes().getFirst()) : null;
     } else if (request instanceof AdminRequest
-        && !(request instanceof StatusRequest || request instanceof RecoveryStatusRequest || request instanceof SafeToStopRequest)) {
+        && !(request instanceof StatusRequest
+            || request instanceof RecoveryStatusRequest
+            || request instanceof SafeToStopRequest)) {
       description = request.toString();
     }
     if (description != null) {

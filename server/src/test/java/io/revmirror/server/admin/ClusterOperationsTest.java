@@ -203,7 +203,7 @@ class ClusterOperationsTest {
     assertFails(
         admin.recover(RecoveryOptions.ofAbsentIds(List.of(2, 3))), ErrorCode.PRECONDITION_FAILED);
 
-    admin.recover(RecoveryOptions.ofAbsentIds(List.of(3))).join();
+    load.expectRenumbering(admin.recover(RecoveryOptions.ofAbsentIds(List.of(3))).join().plan());
     admin.waitForLeader(TIMEOUT).join();
     admin.removeMember(3, TIMEOUT).join();
   }

@@ -16,6 +16,7 @@ import io.revmirror.engine.model.FieldType;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.admin.RecoveryPlan;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Commits from one mirror until it is stopped. Each transaction increments its writer's counter and
@@ -37,6 +39,7 @@ final class TransactionLoad implements AutoCloseable {
   private final List<CompletableFuture<List<Long>>> revisionsByWriter;
   private final AtomicLong commitCount = new AtomicLong();
   private volatile boolean isStopped;
+  private @Nullable RecoveryPlan recovery;
 
   TransactionLoad(List<Endpoint> endpoints) {
     mirror =
@@ -70,6 +73,11 @@ final class TransactionLoad implements AutoCloseable {
         .until(() -> commitCount.get() >= expectedCount);
   }
 
+  /** Expects new revisions for the rows of the tail of {@code plan}. */
+  void expectRenumbering(RecoveryPlan plan) {
+    recovery = plan;
+  }
+
   /** Stops, and checks that the store holds exactly the acknowledged commits. */
   void stopAndCheck(List<Endpoint> endpoints) {
     waitForCommits();
@@ -79,11 +87,9 @@ final class TransactionLoad implements AutoCloseable {
       for (int writer = 0; writer < WRITER_COUNT; writer++) {
         List<Long> expectedRevisions = revisionsByWriter.get(writer).join();
         Query<String> query = EVENTS.selectPrefix(writer + "/");
-        assertThat(
-                store.read(view -> view.find(query)).value().stream()
-                    .map(Row::modRevision)
-                    .toList())
-            .isEqualTo(expectedRevisions);
+        List<Long> revisions =
+            store.read(view -> view.find(query)).value().stream().map(Row::modRevision).toList();
+        assertThat(revisions).zipSatisfy(expectedRevisions, this::assertRevision);
       }
     }
   }
@@ -92,6 +98,16 @@ final class TransactionLoad implements AutoCloseable {
   public void close() {
     isStopped = true;
     mirror.close();
+  }
+
+  private void assertRevision(long modRevision, long commitRevision) {
+    if (recovery != null
+        && commitRevision > recovery.committedRevision()
+        && commitRevision <= recovery.lastRevision()) {
+      assertThat(modRevision).isGreaterThan(recovery.lastRevision());
+    } else {
+      assertThat(modRevision).isEqualTo(commitRevision);
+    }
   }
 
   private List<Long> runWriter(int writer) {

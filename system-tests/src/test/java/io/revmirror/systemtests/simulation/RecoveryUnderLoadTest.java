@@ -27,8 +27,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Five nodes lose power while mirrors commit, and up to two never return. Each transaction inserts a
- * receipt and increments one counter.
+ * Five nodes lose power while mirrors commit, and up to two never return. Each transaction inserts
+ * a receipt and increments one counter.
  */
 class RecoveryUnderLoadTest extends RecoveryFixture {
   private static final int MIRROR_COUNT = 3;

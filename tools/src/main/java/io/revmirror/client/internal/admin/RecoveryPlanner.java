@@ -119,11 +119,15 @@ final class RecoveryPlanner {
         hash.getLeastSignificantBits());
   }
 
-  /** Two logs of one cluster that end in the same term are prefixes of that term's leader's. */
+  /**
+   * Two logs of one cluster that end in the same term are prefixes of that term's leader's. A copy
+   * of the cluster can have repeated the term, but not its incarnations.
+   */
   private boolean hasPrefixOfSource(RecoveryStatus node) {
     return !hasLog(node)
         || (node.getLogClusterId().equals(source.getLogClusterId())
-            && node.log().term() == source.log().term());
+            && node.log().term() == source.log().term()
+            && node.incarnationsHash() == source.incarnationsHash());
   }
 
   /** Returns whether an interrupted recovery has already continued the log of {@code node}. */

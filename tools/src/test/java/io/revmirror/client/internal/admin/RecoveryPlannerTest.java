@@ -1,0 +1,95 @@
+package io.revmirror.client.internal.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.admin.LogStatus;
+import io.revmirror.protocol.admin.RecoveryPlan;
+import io.revmirror.protocol.admin.RecoveryStatus;
+import io.revmirror.protocol.cluster.Member;
+import io.revmirror.protocol.cluster.Topology;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RecoveryPlannerTest {
+  private static final UUID CLUSTER_ID = new UUID(0, 1);
+  private static final List<Member> MEMBERS =
+      IntStream.rangeClosed(1, 3)
+          .mapToObj(id -> new Member(id, new Endpoint("store" + id, Endpoint.DEFAULT_PORT), true))
+          .toList();
+
+  /** Node 1 ends at term 5 and index 100, with incarnations 7, and has committed revision 80. */
+  @ParameterizedTest
+  @CsvSource({
+    // term, index, incarnationsHash, sourceId, retiredId, committedRevision
+    "5, 100, 7, 1,  , 90",
+    "5,  95, 7, 1,  , 90",
+    "5, 101, 7, 2,  , 90",
+    "4, 200, 7, 1, 2, 80",
+    "6,  95, 7, 2, 1, 90",
+    "5,  95, 8, 1, 2, 80"
+  })
+  void keepsOnlyPrefixesOfTheMostCurrentLog(
+      long term,
+      long index,
+      long incarnationsHash,
+      int sourceId,
+      Integer retiredId,
+      long committedRevision) {
+    RecoveryPlan plan =
+        createPlan(
+            createStatus(1, CLUSTER_ID, new LogStatus(5, 100, 100), 7, 80),
+            createStatus(2, CLUSTER_ID, new LogStatus(term, index, index), incarnationsHash, 90));
+
+    assertThat(plan.sourceId()).isEqualTo(sourceId);
+    assertThat(plan.retiredIds()).isEqualTo(retiredId == null ? List.of() : List.of(retiredId));
+    assertThat(plan.committedRevision()).isEqualTo(committedRevision);
+    assertThat(plan.term() - 1).isGreaterThan(Math.max(5, term));
+  }
+
+  @Test
+  void refusesLogsOfUnrelatedClusters() {
+    LogStatus log = new LogStatus(5, 100, 100);
+
+    assertThatThrownBy(
+            () ->
+                createPlan(
+                    createStatus(1, CLUSTER_ID, log, 7, 80),
+                    createStatus(2, new UUID(0, 2), log, 7, 80)))
+        .hasMessageContaining("logs of different clusters");
+  }
+
+  @Test
+  void refusesNodesWithoutALog() {
+    assertThatThrownBy(() -> createPlan(createStatus(1, CLUSTER_ID, new LogStatus(0, 0, 1), 0, 1)))
+        .hasMessageContaining("restore a backup");
+  }
+
+  private static RecoveryPlan createPlan(RecoveryStatus... nodes) {
+    return new RecoveryPlanner(List.of(nodes), List.of(3)).createPlan();
+  }
+
+  private static RecoveryStatus createStatus(
+      int nodeId, UUID clusterId, LogStatus log, long incarnationsHash, long committedRevision) {
+    return new RecoveryStatus(
+        nodeId,
+        /* instanceId= */ nodeId,
+        clusterId,
+        List.of(),
+        null,
+        new Topology(log.term(), 0, MEMBERS),
+        MEMBERS,
+        List.of(),
+        log,
+        incarnationsHash,
+        committedRevision,
+        /* isDamaged= */ false,
+        /* isIntact= */ true,
+        /* timeMillis= */ 0);
+  }
+}
