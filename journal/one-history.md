@@ -56,6 +56,8 @@ Following a restore could not be made safe. One attempt in 0.5.0 moved a mirror 
 | `OneHistoryTest`, 10 cases | On 0.5.0, five return data of the other history and one has the wrong error; the four controls pass on both |
 | `bin/simulate --seeds 100`, with `Leadership.startEpochIfFirst` disabled | 24 seeds violate `P12OneHistory`; none does with it |
 | `ProcessHistoryTest`, 9,000 random steps on trees of forks | A revision is accepted exactly if its commits agree with the seen ones |
+| `bin/simulate --first-seed 1000 --seeds 1500` | No failure, and so no mismatch reported for an intact store |
+| `bench reads --contenders MIRROR --records 200000 --seconds 0.7`, alternately, on 4 CPUs of an overloaded machine | A uniform get took 516, 572 and 621 ns in 0.5.0, and 524, 535 and 568 ns afterward. The noise exceeds any difference. |
 
 A wrong guess: `ClientIdentityTest` reported a mismatch for an intact store. Its interceptor had rebuilt the `Welcome` without the list, which claims that a revision precedes the first epoch.
 
