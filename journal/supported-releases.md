@@ -35,3 +35,16 @@ Refusing those directories until 0.5.0 had run on them was rejected: it saves no
 The writers of old formats are gone, so their decoders are tested on stored bytes: `CompatibilityTest` opens a data directory, a backup and a cache that each release
 wrote, and `MembershipTest` and `SessionTableTest` hold hexadecimal fixtures. `EmptyJoinRepairTest` builds the old index itself. Its first fixture put all entries
 into the main tree, and `IndexVerifier` reported what looked like a race in the repair: entries with a null field belong in the null tree.
+
+## On real processes
+
+`cli/src/test/compatibility/rolling-upgrade [--no-faults] PREVIOUS CURRENT`, from 0.5.0, with five TLS nodes, 200,000 rows and all processes on four saturated cores. One run each.
+Two mirrors and a `StoreClient` of 0.5.0 transfer amounts between 200 accounts, and check the sum and the revision of each read.
+
+| Run | Reads | Transfers | Refused reads | Failed transfers | Wrong reads |
+|---|---|---|---|---|---|
+| `--no-faults`: each node restarts once, and leaders of both releases alternate | 262,248 | 194,298 | 0 | 0 | 0 |
+| With wiped nodes, a downgrade and a reboot of all nodes | 453,348 | 309,338 | 17,341 | 45,252 | 0 |
+
+The second run includes the time without any node. The first run found that `status` still called an upgraded cluster 0.5.0. The data commands of 0.6.0 fail while the leader runs 0.5.0,
+like any new `StoreClient`. A three-node cluster of 0.4.0 that was stopped and started on 0.6.0 repaired its index and passed `verify`.

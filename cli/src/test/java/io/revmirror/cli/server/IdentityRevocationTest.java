@@ -21,6 +21,7 @@ import io.revmirror.cli.monitoring.MonitoringServer;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.Table;
 import io.revmirror.client.admin.AdminClient;
+import io.revmirror.client.admin.RecoveryOptions;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
@@ -59,6 +60,7 @@ import io.revmirror.protocol.stream.Subscribe;
 import io.revmirror.server.embedded.EmbeddedCluster;
 import io.revmirror.server.service.StoreService;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -283,6 +285,31 @@ class IdentityRevocationTest {
   }
 
   @Test
+  void lastNodeRecoversTheRowsAndTheRevocation() throws Exception {
+    putRows(1, "secret");
+    revokeWriter();
+    stopOtherNodes();
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      if (nodeId != follower.getNodeId()) {
+        Files.move(cluster.getDataDirectory(nodeId), directory.resolve("lost-" + nodeId));
+      }
+    }
+    startOtherNodes();
+
+    try (AdminClient admin = AdminClient.create(cluster.getEndpoints(), adminTls)) {
+      admin.recover(RecoveryOptions.ofAbsentIds(List.of())).join();
+    }
+    cluster.waitUntilReady();
+
+    try (StoreClient admin = connectAdmin();
+        Environment client = SystemEnvironment.create(writerTls)) {
+      assertThat(admin.read(view -> view.get(Table.ofStrings("row-"), "0")).value())
+          .contains("secret");
+      assertThatThrownBy(() -> connectToFollower(client)).hasMessageContaining("is revoked");
+    }
+  }
+
+  @Test
   void backlogOfAStreamAndAWatchWaitsForAMajority() throws Exception {
     int rowCount = 48;
     BlockingClientCall<WatchRequest, WatchResponse> watch =
@@ -404,7 +431,7 @@ class IdentityRevocationTest {
   private void startOtherNodes() throws IOException {
     for (int nodeId = 1; nodeId <= 3; nodeId++) {
       if (nodeId != follower.getNodeId()) {
-        cluster.startNode(nodeId);
+        cluster.startNode(nodeId).getService().join();
       }
     }
   }
