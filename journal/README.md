@@ -26,6 +26,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [snapshot-format](snapshot-format.md): Use independent zstd chunks that load in parallel, and store each index member as its row's rank.
 - [background-priority](background-priority.md): Threads that write or load chunks yield often, instead of running at a lower priority.
 - [quotas](quotas.md): Each node reports its memory and disk limits, and the leader refuses growing writes before they are exhausted.
+- [free-disk-space](free-disk-space.md): On an almost full disk, a commit must fit and leave a reserve in proportion to its size.
 - [revert-review](revert-review.md): A delete that finds no row is a write; a revert lists its rows and applies a reviewed plan.
 - [revert-needs-review](revert-needs-review.md): The store cannot know which change grants, so a revert restores only the rows of a plan or named keys.
 - [history](history.md): Batches carry each commit's origin; history and revert work from a continuous backup.
@@ -64,6 +65,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [wake-ups](wake-ups.md): A mirror completes its commit from the stream, so the leader can batch its replies.
 - [core-loop](core-loop.md): Prepare writes on client loops and apply batches on a worker, which frees the leader's core loop.
 - [commit-cost](commit-cost.md): Scan JSON without Jackson where possible, reuse buffers, and keep batches short-lived.
+- [one-commit-decision](one-commit-decision.md): One `Committer` decides every write, and transactions and requests have explicit states.
 - [garbage-collector](garbage-collector.md): Nodes use G1 without pretouching.
 - [synchronized-stalls](synchronized-stalls.md): Replicas stagger their periodic work; compiler options in nodes and a warm-up in mirrors did not pay.
 - [jit-warm-up](jit-warm-up.md): Repeated inlining and compile thresholds make warm-up slow; only the application can set the options that help.
@@ -151,7 +153,7 @@ the performance targets, which are [under Measurements](#measurements).
 
 ## Bugs
 
-- [bug-aborted-scan-conflicts-beyond-limit](bug-aborted-scan-conflicts-beyond-limit.md): Open: a limited scan that ends with an exception conflicts with rows beyond its limit.
+- [bug-aborted-scan-conflicts-beyond-limit](bug-aborted-scan-conflicts-beyond-limit.md): A limited scan that ended with an exception conflicted with rows beyond its limit.
 - [bug-aborted-scan-leaks-view](bug-aborted-scan-leaks-view.md): A `StoreClient` scan that ended with an exception leaked its view, until the node refused every read of that client.
 - [bug-absent-delete-refused-at-disk-quota](bug-absent-delete-refused-at-disk-quota.md): At the disk quota without headroom, a delete that found no row was refused
 - [bug-admin-calls-sent-once](bug-admin-calls-sent-once.md): `vouch` and `verify` failed when a connection closed, and a repeated `member replace` failed after it had taken effect.
@@ -169,7 +171,6 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-build-at-quota-blocks-repair](bug-build-at-quota-blocks-repair.md): At a quota, a waiting index build kept another index from being repaired.
 - [bug-bulk-close-hangs-after-error](bug-bulk-close-hangs-after-error.md): After an `OutOfMemoryError`, `BulkWriter.close()` could wait forever.
 - [bug-bulk-delete-blocks-revocation](bug-bulk-delete-blocks-revocation.md): A bulk delete at the disk quota made the first step of a revocation fail
-- [bug-bulk-delete-refused-on-almost-full-disk](bug-bulk-delete-refused-on-almost-full-disk.md): Partly open: A bulk delete that would make a checkpoint fit is refused in the last free space of a disk
 - [bug-bulk-deletes-fill-disk-at-quota](bug-bulk-deletes-fill-disk-at-quota.md): Bulk deletes at the disk quota filled the file system, and a majority exited
 - [bug-bulk-job-on-own-executor](bug-bulk-job-on-own-executor.md): `deletePrefix` and `BulkWriter` timed out when they were called on the last free thread of the client's executor.
 - [bug-bulk-saved-count-after-error](bug-bulk-saved-count-after-error.md): After an `OutOfMemoryError`, `BulkWriter.getSavedCount()` counted past an unsaved write, so a resumed job lost rows.
@@ -197,7 +198,6 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-deleted-cache-directory](bug-deleted-cache-directory.md): A running mirror never created its deleted cache directory again, so its next start downloaded a snapshot.
 - [bug-demo-signal-during-format](bug-demo-signal-during-format.md): A signal while `demo` formatted its nodes left its temporary directory.
 - [bug-demo-signal](bug-demo-signal.md): Ctrl-C on `demo` without `--json` printed `UNAVAILABLE` instead of `CLOSED`.
-- [bug-disk-fills-before-checkpoint-is-overdue](bug-disk-fills-before-checkpoint-is-overdue.md): A bulk delete filled a disk before its checkpoint was overdue
 - [bug-distant-etcd-client](bug-distant-etcd-client.md): An etcd client could not write if its round trip exceeded 1 s or half its timeout, and hung if it had no deadline.
 - [bug-distant-mirror-starves](bug-distant-mirror-starves.md): Open: a mirror 100 to 200 ms away fails many of its transactions on hot keys.
 - [bug-divergent-node-exit-code](bug-divergent-node-exit-code.md): A node whose checkpoint belonged to another history exited with `INVALID_REQUEST` instead of `DIGEST_MISMATCH`.

@@ -1,9 +1,10 @@
-# Open: a limited scan that ends with an exception conflicts with rows beyond its limit.
+# A limited scan that ended with an exception conflicted with rows beyond its limit.
 
 A model checking 658da71a caught the exception of a `forEach` callback, and got `CONFLICT` beside a writer of later rows. Before that commit, only scans without a preceding write did this.
 
 **Cause.** The read set had the whole range unless the limit was reached.
 
-**Attempt.** Ending the range at the last visited row failed `TransactionBufferTest.scanIsRecordedIfItsVisitorThrows`, and was not kept. The wider range costs only retries.
+**Fix.** If the visitor throws, the range ends at the row that it received. A failure of the scan itself keeps the whole range, because it can depend on later rows.
+A first attempt was dropped because a test expected the whole range; that test now expects the narrower one.
 
-**Test.** The expected failure `ReadValidationTest.abortedLimitedScanCoversWhatItConsumed`.
+**Test.** `ReadValidationTest.abortedLimitedScanCoversWhatItConsumed`.

@@ -8,6 +8,6 @@ Bulk deletes now wait without a timeout once a node's files take 80% of the spac
 **A superseded checkpoint.** It was deleted up to a second after the start, and a log write could fail first. The start now deletes it. Only the storage test shows this race: in two runs of real processes, the deletion came first.
 
 **Limit.** If the next checkpoint does not fit, the operator must free or add space, after which running nodes recover by themselves. Deleting the stored checkpoint first would lose the node's data in a crash, on all nodes at once.
-The rule was later [relaxed](bug-bulk-delete-refused-on-almost-full-disk.md) for deletes that fit, and [extended](bug-disk-fills-before-checkpoint-is-overdue.md) to checkpoints that are not overdue.
+The rule was later [replaced](free-disk-space.md).
 
 **Tests.** `OverdueCheckpointTest.failingCheckpointDelaysBulkDeletesBeyondTheTimeoutOnlyOnAnAlmostFullDisk` and `DiskFailureTest.startDeletesASupersededCheckpointThatFillsTheDisk`.

@@ -8,5 +8,6 @@ A model testing the core found it, also in 0.4.0, with 16 pointers of 1,000 char
 
 **Test.** `IndexDeriverTest`.
 
-**Open.** Each change of the catalog still discards the compiled pointers. Beside a writer of all prefixes, a model that checked the fix saw three elections in each of two runs on a loaded machine,
-and one in each control. `ArrayProductCostTest.unrelatedIndexDoesNotMakeAWriteCompilePointersAgain` is an expected failure.
+**Second cause.** Each change of the catalog still discarded the compiled pointers. Beside a writer of all prefixes, a model that checked the fix saw three elections in each of two runs on a loaded machine,
+and one in each control. `IndexDeriver.withCatalog` now compiles only a new index's pointers, and keeps the parser of each prefix whose indexes are the same.
+`ArrayProductCostTest.newOrDroppedIndexDoesNotMakeAWriteCompilePointersAgain` checks the allocation; the elections were not measured again.
