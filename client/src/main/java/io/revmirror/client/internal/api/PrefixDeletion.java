@@ -87,7 +87,8 @@ final class PrefixDeletion {
         if (!retries.allowsRetry(e)) {
           throw e;
         }
-        // Smaller commits would take the log space that the leader keeps for other clients' deletes.
+        // Smaller commits would take the log space that the leader keeps for other clients'
+        // deletes.
         rowLimit = Math.min(rowLimit, MAX_PAGE_ROWS);
         isRerun = false;
         Futures.joinFuture(retries.startDelay());
