@@ -29,3 +29,13 @@ time in pauses and the longest pause. The first version sorted boxed indexes, an
 
 We expected boxed indexes of 16 bytes to be harmless; the cost is for each object, not each byte. The reply to a write, at most 16 MiB, still passes
 through byte arrays on the heap, because the leader forwards it as one frame.
+
+## A term change that remained
+
+The load of the first section, on three nodes, changed the term once more beside other load on the machine. We expected a long pause and an election timeout, and were wrong.
+On 4 CPUs, six rounds on the leader changed no term, beside a build or a simulation. Beside 24 busy loops, one of four did, and none of four on a follower.
+
+It was a [replacement of a slow leader](slow-leader.md): a follower logged `moves leadership from slow node`, and accepted commits 114 ms later. The leader had a young collection every 150 ms,
+and with its threads waiting for a CPU, each took about 25 ms. No pause of that run exceeded 175 ms. So its round trips were clearly the longest, while its consensus thread was not busy.
+
+We left that. The ranges stay on the former leader, so the rule does what it is for: commits leave a node that delays them.
