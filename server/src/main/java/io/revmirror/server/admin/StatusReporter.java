@@ -33,7 +33,7 @@ import java.util.stream.Collectors;
  */
 final class StatusReporter {
   private static final String DAMAGED_MAJORITY_ADVICE =
-      "If most voters have lost their disks, restore a backup, or accept a loss of commits with `revmirror recover`";
+      "If most voters were moved, keep the originals stopped and run `revmirror recover`. If they have lost their disks, restore a backup, or accept a loss of commits with `revmirror recover`";
 
   private static final int MAX_SEEN_NAME_COUNT = 10_000;
 
