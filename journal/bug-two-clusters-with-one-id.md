@@ -52,6 +52,9 @@ We first sent the fields only under an upgraded membership, but a cluster with a
 A follower of 0.5.0 exited at the first contradiction, so a clone's leader that reached the originals would have stopped them. Now a node only refuses, before it
 adopts the term, and exits once that leader has outlasted every quorum timeout while it had no other.
 
+On real processes, one run in two had different terms. The divergent node knew only its checkpoint to be committed, so it replaced its own commits without a word. Its answers were right,
+but that disk might have been their only copy. The check now also uses `commit-hint`, which is at most a second old.
+
 The sum is unknown before the first membership entry of a log, if the checkpoint at the start covered that entry. A divergent log that ends there is still caught only by the
 history hash, when the node applies the next batch.
 

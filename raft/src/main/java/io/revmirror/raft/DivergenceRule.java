@@ -18,6 +18,7 @@ import io.revmirror.raft.model.Membership;
 final class DivergenceRule {
   private final RaftLog log;
   private final Timeouts timeouts;
+  private LogPosition commitHint = LogPosition.ZERO;
   private int refusedId = Member.NONE;
   private long refusedTerm;
   private long firstRefusalNanos;
@@ -25,6 +26,10 @@ final class DivergenceRule {
   DivergenceRule(RaftLog log, Timeouts timeouts) {
     this.log = log;
     this.timeouts = timeouts;
+  }
+
+  void setCommitHint(LogPosition position) {
+    commitHint = position;
   }
 
   /** Returns whether {@code request}, of any term, proves that its sender has another history. */
@@ -42,8 +47,7 @@ final class DivergenceRule {
     long leaderSum = fingerprint == null ? RaftLog.UNKNOWN_SUM : fingerprint.incarnationSum();
     for (LogEntry entry : request.entries()) {
       if (!log.contains(entry.getPosition())) {
-        if (entry.index() <= log.getCommitIndex()
-            && contradictsCommits(request, entry.getPosition())) {
+        if (contradictsCommits(request, entry.getPosition())) {
           return true;
         }
         break;
@@ -60,7 +64,13 @@ final class DivergenceRule {
   /** A deposed leader may contradict committed entries, but not with one that it has committed. */
   private boolean contradictsCommits(AppendRequest request, LogPosition leaderPosition) {
     return leaderPosition.index() <= request.commitIndex()
-        && log.contradictsCommittedEntries(leaderPosition);
+        && log.contradictsEntriesThrough(getKnownCommitIndex(), leaderPosition);
+  }
+
+  private long getKnownCommitIndex() {
+    return commitHint.index() > log.getCommitIndex() && log.contains(commitHint)
+        ? commitHint.index()
+        : log.getCommitIndex();
   }
 
   /**

@@ -68,6 +68,14 @@ public final class RaftNode {
     role = follower;
   }
 
+  /**
+   * Reports an entry that an earlier process applied. A leader whose commits contradict it has
+   * another history, although no checkpoint shows that.
+   */
+  public void setCommitHint(LogPosition position) {
+    context.divergence().setCommitHint(position);
+  }
+
   /** Advances time from a monotonic clock. Call it about five times per heartbeat interval. */
   public void tick(long nowNanos) {
     context.timeouts().advanceClock(nowNanos);

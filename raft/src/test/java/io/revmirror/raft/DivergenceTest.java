@@ -53,6 +53,17 @@ class DivergenceTest {
   }
 
   @Test
+  void nodeWhoseOwnCommitsNoCheckpointCoversIsDivergent() {
+    commitCommands(cluster, CLONE_COMMIT_COUNT);
+    clone.markDivergent(3);
+    clone.transferLeadership(2);
+    clone.getNode(3).replaceDisk(cluster.getNode(3).copyDisk());
+    clone.getNode(3).start();
+
+    assertNodeIsDivergent(clone);
+  }
+
+  @Test
   void verifiedNodeOfTheCloneConfirmsNoReadAndReportsItsHistory() {
     commitCommands(clone, CLONE_COMMIT_COUNT);
     clone.getDriver(3).compactLog(0);

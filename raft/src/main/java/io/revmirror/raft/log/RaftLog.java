@@ -86,8 +86,13 @@ public final class RaftLog {
 
   /** Returns whether no log can have both {@code position} and this log's committed entries. */
   public boolean contradictsCommittedEntries(LogPosition position) {
-    if (position.index() > commitIndex) {
-      return position.term() < terms.getTerm(commitIndex);
+    return contradictsEntriesThrough(commitIndex, position);
+  }
+
+  /** Returns whether no log can have both {@code position} and this log through {@code index}. */
+  public boolean contradictsEntriesThrough(long index, LogPosition position) {
+    if (position.index() > index) {
+      return position.term() < terms.getTerm(index);
     }
     return position.index() < getBaseIndex()
         ? position.term() > terms.getTerm(getBaseIndex())

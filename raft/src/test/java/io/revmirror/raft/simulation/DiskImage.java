@@ -18,6 +18,7 @@ import java.util.random.RandomGenerator;
 public final class DiskImage {
   HardState hardState = HardState.LOST;
   Checkpoint checkpoint = Checkpoint.EMPTY;
+  LogPosition commitHint = LogPosition.ZERO;
   private LogPosition base = LogPosition.ZERO;
   private final NavigableMap<Long, LogEntry> entries = new TreeMap<>();
 
@@ -25,6 +26,7 @@ public final class DiskImage {
     DiskImage copy = new DiskImage();
     copy.hardState = hardState;
     copy.checkpoint = checkpoint;
+    copy.commitHint = commitHint;
     copy.base = base;
     copy.entries.putAll(entries);
     return copy;

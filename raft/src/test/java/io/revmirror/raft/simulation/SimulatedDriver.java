@@ -37,6 +37,7 @@ public final class SimulatedDriver {
             cluster.random,
             getNowNanos(),
             node.minLogTerm);
+    raft.setCommitHint(storage.disk.commitHint);
     restoreStateMachine(storage.disk.checkpoint);
   }
 
@@ -163,6 +164,7 @@ public final class SimulatedDriver {
         entry.index(),
         appliedIndex);
     appliedIndex++;
+    storage.disk.commitHint = entry.getPosition();
     stateHash = (stateHash * 31 + entry.term()) * 31 + Arrays.hashCode(entry.payload());
     cluster.getInvariants(node).forEach(invariant -> invariant.checkApplied(node, entry));
   }

@@ -65,6 +65,7 @@ public final class RaftDriver {
             context.environment().getRandom(),
             context.getNanoTime(),
             storage.getDirectory().getRecovery().getMinLogTerm());
+    raft.setCommitHint(storage.getCommitHint().getPosition());
     replica = new Replica(context, raft, storage, opened.checkpoint(), this::scheduleDrain);
     leadership = new Leadership(context, raft, replica, storage.getFeed(), this::scheduleDrain);
     readBarrier = new ReadBarrier(context, raft, this::scheduleDrain);

@@ -11,7 +11,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a lower bound of the committed revision across restarts, so that a recovery treats few
- * revisions as ambiguous. The file is never synced: without it, the bound is the checkpoint.
+ * revisions as ambiguous, and a node notices a leader of another history. The file is never synced:
+ * without it, the bound is the checkpoint.
  */
 public final class CommitHint {
   private static final String FILE_NAME = "commit-hint";
@@ -37,6 +38,10 @@ public final class CommitHint {
 
   public void recordApplied(LogPosition position, long revision) {
     current = new CommitPoint(position, revision);
+  }
+
+  public LogPosition getPosition() {
+    return current.position();
   }
 
   /** Returns a revision through which the log of {@code index} is known to be committed, or 0. */
