@@ -47,6 +47,8 @@ A majority need not remain, unlike with `vouch`, where operators started empty n
   Logs below the founding term now supersede no disk. The two founding entries have different terms, so that a log of that term has both.
 - The node restarted as soon as its storage had closed. On real sockets the listener closes on another thread, and two recoveries of the first test run found the port taken. The simulation closes it at once.
 - The command first trusted any node that answered. With the intended cluster down and one wrong endpoint, it would have recovered a foreign cluster. An existing test of `vouch` showed that.
+- A node stopped as soon as any peer named its cluster as a predecessor. A model testing real processes started one node on a recovered *copy*, which stopped the healthy original for good.
+  A node now stops only if the successor has a leader and has removed it. A copy that was recovered as a sole voter still looks exactly like that, so the message says how to undo the stop.
 
 ## Renumbering
 

@@ -9,6 +9,7 @@ import io.revmirror.protocol.admin.RecoveryStatus;
 import io.revmirror.protocol.admin.RecoveryStatusRequest;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.rpc.RpcConnectionCache;
+import io.revmirror.raft.RaftNode;
 import io.revmirror.server.consensus.NodeContext;
 import io.revmirror.server.consensus.RaftDriver;
 import io.revmirror.server.disk.RecoveryRecord;
@@ -23,8 +24,11 @@ import org.slf4j.LoggerFactory;
  * Ends a node's part in a cluster that was recovered without it. Confined to the core loop.
  *
  * <p>It asks each peer that belongs to another cluster for that cluster's predecessors. A node
- * without a log, such as a replacement with an outdated {@code cluster-id}, joins the successor.
- * Any other node stops for good, so that it cannot revive its cluster with other absent nodes.
+ * without a log, such as a replacement with an outdated {@code cluster-id}, joins the successor. A
+ * node that the successor has removed stops for good, so that it cannot revive its cluster with
+ * other absent nodes.
+ *
+ * <p>The successor must have a leader. Otherwise the peer may be a stray node of a recovered copy.
  */
 final class SuccessorSearch {
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(2);
@@ -61,6 +65,7 @@ final class SuccessorSearch {
         reply -> {
           scheduleRetry(endpoint);
           if (reply instanceof RecoveryStatus status
+              && status.topology().leaderId() != 0
               && status.predecessorIds().contains(context.clusterId())) {
             leaveCluster(status);
           }
@@ -73,13 +78,18 @@ final class SuccessorSearch {
   }
 
   private void leaveCluster(RecoveryStatus successor) {
-    if (hasSuccessor) {
+    RaftNode raft = driver.getRaft();
+    NodeStorage storage = driver.getStorage();
+    boolean isEmpty =
+        raft.getLastPosition().index() == 0
+            && !storage.mayHaveCheckpointAfter(0)
+            && !raft.hasActiveLeader();
+    if (hasSuccessor || !(isEmpty || successor.removedIds().contains(context.getNodeId()))) {
       return;
     }
     hasSuccessor = true;
-    driver.getRaft().setSuspended(true);
-    NodeStorage storage = driver.getStorage();
-    if (driver.getRaft().getLastPosition().index() == 0 && !storage.mayHaveCheckpointAfter(0)) {
+    raft.setSuspended(true);
+    if (isEmpty) {
       LOGGER.info(
           "Node {} joins cluster {}, which was recovered from {}",
           context.getNodeId(),

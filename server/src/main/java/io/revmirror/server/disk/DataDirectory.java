@@ -237,8 +237,13 @@ public final class DataDirectory implements Closeable {
   }
 
   private String describeReplacement(UUID successorId) {
-    return "cluster %s was recovered as %s without node %d; keep a copy of %s, which may hold lost commits, then empty it and add the machine with a new node id"
-        .formatted(identity.clusterId(), successorId, identity.nodeId(), path);
+    return "cluster %s was recovered as %s without node %d; keep a copy of %s, which may hold lost commits, then empty it and add the machine with a new node id. If that was a copy or a mistake, stop the recovered cluster and delete %s"
+        .formatted(
+            identity.clusterId(),
+            successorId,
+            identity.nodeId(),
+            path,
+            path.resolve(SUCCESSOR_FILE));
   }
 
   public Path getPath() {

@@ -307,7 +307,15 @@ class RecoverCommandTest extends RecoveryFixture {
 
     assertThat(getStatus(1).topology().term()).isEqualTo(term);
     nodeIds.forEach(id -> fleet.getNodeMachine(id).killProcess());
-    assertThatThrownBy(() -> fleet.startNode(3)).hasMessageContaining("was recovered as");
+    assertThatThrownBy(() -> fleet.startNode(3)).hasMessageContaining("delete /data/successor");
+
+    for (int nodeId : absentIds) {
+      fleet.getNodeMachine(nodeId).killProcess();
+      fleet.getNodeMachine(nodeId).getDisk().delete(Path.of("/data/successor"));
+      fleet.startNode(nodeId);
+    }
+    fleet.scheduler.runFor(SECONDS.toNanos(3));
+    assertThat(absentIds).allMatch(id -> fleet.getNode(id).isReady());
   }
 
   @Test
@@ -351,6 +359,29 @@ class RecoverCommandTest extends RecoveryFixture {
 
     waitForResult(client.waitUntilReady(TIMEOUT));
     assertThat(readValue(connectClient())).contains("saved");
+  }
+
+  /** The copy has counted node 5 as absent, or not. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void strayNodeOfARecoveredCopyStopsNoOriginal(boolean hasAbsentNode) throws IOException {
+    nodeIds.forEach(id -> fleet.getNodeMachine(id).losePower());
+    List<SimulatedDisk.Image> originals =
+        nodeIds.stream().map(id -> fleet.getNodeMachine(id).getDisk().copyImage()).toList();
+    restartWithOldDisk(originals.getFirst(), hasAbsentNode ? REMAINING_IDS : nodeIds);
+    recoverWithout(hasAbsentNode ? ABSENT_IDS : List.of());
+    waitForResult(admin.compact(TIMEOUT));
+    nodeIds.forEach(id -> fleet.getNodeMachine(id).losePower());
+    SimulatedDisk.Image copy = fleet.getNodeMachine(1).getDisk().copyImage();
+    nodeIds.forEach(id -> fleet.getNodeMachine(id).getDisk().restoreImage(originals.get(id - 1)));
+    startNodes(nodeIds);
+
+    fleet.getNodeMachine(1).losePower();
+    fleet.getNodeMachine(1).getDisk().restoreImage(copy);
+    startNodes(List.of(1));
+
+    assertThat(getStatus(1).clusterId()).isNotEqualTo(firstClusterId);
+    assertThat(List.of(2, 3, 4, 5)).allMatch(id -> fleet.getNode(id).isReady());
   }
 
   /** Node 5 has a checkpoint with lost commits, or the longer log of a lost recovery. */
