@@ -34,6 +34,7 @@ No node exited in these runs, because prewritten segments add to the space. `Ove
 - A simulated job that fitted was still refused, and we lowered the reserve from 15 to 7 times the commit. That did not help: segments that were never prewritten counted at their full capacity.
   Changing that count for the quota too made retention depend on the prewriter's timing, so only the report of the log's space excludes it.
 - The unit tests passed, but in both runs above a delete of 50 rows under the refused job's prefix still failed. `deletePrefix` halved its commit on each retry, down to one row, and so took the reserve. It now stops at 64 rows.
+  With 4 MiB free, a later delete of 5 rows under that prefix then succeeded. One of 50 rows, almost the size of the job's own commits, was still refused.
 
 ## Limits
 
