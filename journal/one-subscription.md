@@ -30,6 +30,17 @@ The mirror's path for a batch is the same calls on the same thread; only the rev
 A backup stores its cluster id and `ClusterHistory`, which replace the term. So a loss is also detected across a gap, where no hash can be compared. `revert` then fails with `HISTORY_MISMATCH`,
 where it used to skip every row. A catalog of 0.5.0 has no history. Its hash is compared instead, and across a gap it is refused if a recovery skipped or may have replaced its last revision.
 
+## Cost
+
+Three alternating runs of each version, on four cores of a machine whose load average was about 100, so only large differences would show:
+
+- `watch --after 1` over an import of 500,000 rows took 3.8 to 4.9 s with 0.5.0, and 3.4 to 4.0 s now. Up to the first row, it took 0.70 to 0.79 s and 0.76 to 0.86 s.
+- A backup caught up on those 27 MB in 2.2 to 2.7 s with 0.5.0, and in 2.0 to 2.9 s now.
+- In `bench fleet --mirrors 1 --passive-mirrors 1 --records 20000 --rate 300`, the passive mirror used 0.090 to 0.098 cores before this change, and 0.095 to 0.104 after it.
+  The commit medians were 31, 36 and 48 ms before and 28, 60 and 62 ms after. They are queueing for the CPU, and compare nothing.
+
+These clients no longer fall back to the wire version of older nodes, like all others. A backup is upgraded after the nodes.
+
 ## What the merge found
 
 Two fixes of `BatchStream` were missing from the mirror, and now serve all clients:
