@@ -4,7 +4,7 @@ import io.revmirror.client.internal.codec.JsonTree.ArrayTree;
 import io.revmirror.client.internal.codec.JsonTree.ObjectTree;
 import io.revmirror.client.internal.codec.JsonTree.Scalar;
 import java.io.IOException;
-import java.util.Iterator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -112,15 +112,22 @@ final class JsonMerge {
     return new ObjectTree(updated.isOrderedMap() ? orderKeys(merged, updated) : merged);
   }
 
-  /** Orders the keys that {@code updated} has. The others keep their indexes. */
+  /** Orders the keys that {@code updated} has. Any other key follows its stored predecessor. */
   private static Map<String, JsonTree> orderKeys(Map<String, JsonTree> merged, JsonTree updated) {
-    Iterator<String> orderedKeys =
-        updated.members().keySet().stream().filter(merged::containsKey).iterator();
     Map<String, JsonTree> ordered = new LinkedHashMap<>();
-    for (String mergedKey : merged.keySet()) {
-      String key = updated.members().containsKey(mergedKey) ? orderedKeys.next() : mergedKey;
-      ordered.put(key, merged.get(key));
+    Map<String, Map<String, JsonTree>> groupsByKey = new HashMap<>();
+    Map<String, JsonTree> group = ordered;
+    for (Map.Entry<String, JsonTree> member : merged.entrySet()) {
+      if (updated.members().containsKey(member.getKey())) {
+        group = new LinkedHashMap<>();
+        groupsByKey.put(member.getKey(), group);
+      }
+      group.put(member.getKey(), member.getValue());
     }
+    updated
+        .members()
+        .keySet()
+        .forEach(key -> ordered.putAll(groupsByKey.getOrDefault(key, Map.of())));
     return ordered;
   }
 

@@ -59,22 +59,26 @@ sealed interface JsonTree {
     return equals(other) && hasKeyOrderOf(other);
   }
 
-  private boolean hasKeyOrderOf(JsonTree equalTree) {
-    if (equalTree.isOrderedMap()
-        && !List.copyOf(members().keySet()).equals(List.copyOf(equalTree.members().keySet()))) {
+  /** Returns whether the keys shared with each ordered map of {@code other} are in its order. */
+  default boolean hasKeyOrderOf(JsonTree other) {
+    if (other.isOrderedMap() && !listSharedKeys(other).equals(other.listSharedKeys(this))) {
       return false;
     }
     for (Map.Entry<String, JsonTree> member : members().entrySet()) {
-      if (!member.getValue().hasKeyOrderOf(equalTree.getMember(member.getKey()))) {
+      if (!member.getValue().hasKeyOrderOf(other.getMember(member.getKey()))) {
         return false;
       }
     }
     for (int index = 0; index < elements().size(); index++) {
-      if (!getElement(index).hasKeyOrderOf(equalTree.getElement(index))) {
+      if (!getElement(index).hasKeyOrderOf(other.getElement(index))) {
         return false;
       }
     }
     return true;
+  }
+
+  private List<String> listSharedKeys(JsonTree other) {
+    return members().keySet().stream().filter(other.members()::containsKey).toList();
   }
 
   record Scalar(String text, boolean isString) implements JsonTree {

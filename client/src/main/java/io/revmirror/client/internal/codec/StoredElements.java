@@ -30,9 +30,14 @@ final class StoredElements {
   /** The index of the first occurrence of each known element. */
   private final Map<JsonTree, Integer> knownIndexes = new HashMap<>();
 
+  private final Set<JsonTree> repeatedElements = new HashSet<>();
+
   private StoredElements(List<JsonTree> stored, List<JsonTree> known) {
     for (int index = 0; index < known.size(); index++) {
       int firstIndex = knownIndexes.merge(known.get(index), index, Math::min);
+      if (firstIndex != index) {
+        repeatedElements.add(known.get(index));
+      }
       visitLeaves(
           known.get(index),
           "",
@@ -56,9 +61,13 @@ final class StoredElements {
     List<JsonTree> result = new ArrayList<>();
     for (JsonTree element : stored) {
       Set<Integer> indexes = pairing.findKnownIndexes(element);
+      JsonTree candidate = indexes.size() == 1 ? known.get(indexes.iterator().next()) : null;
+      // Several known elements may be equal apart from the key order of their maps.
       result.add(
-          indexes.size() == 1
-              ? known.get(indexes.iterator().next())
+          candidate != null
+                  && (!pairing.repeatedElements.contains(candidate)
+                      || element.hasKeyOrderOf(candidate))
+              ? candidate
               : elementRoundTrip.reencodeTree(element));
     }
     return result;

@@ -77,7 +77,10 @@ final class StoredForms {
     if (forms.size() > 1) {
       throw createAmbiguityException(arrayPath);
     }
-    return forms.iterator().next();
+    Map<String, JsonTree> form = forms.iterator().next();
+    return form.values().stream().allMatch(stored -> stored.hasKeyOrderOf(updated))
+        ? form
+        : Map.of(name, restoreChildren(updated));
   }
 
   private JsonTree restoreChildren(JsonTree updated) throws IOException {

@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -30,7 +32,18 @@ class CollectionOrderTest {
 
   record Policies(List<Rules> list) {}
 
+  record NamedRules(String name, LinkedHashMap<String, String> rules) {}
+
+  record NamedPolicies(List<NamedRules> list) {}
+
   record MapRules(Map<String, String> rules) {}
+
+  /** Skips the rule "new", as an earlier version of an application might. */
+  record KnownRules(LinkedHashMap<String, String> rules) {
+    KnownRules {
+      rules.remove("new");
+    }
+  }
 
   record UnorderedRules(HashMap<String, String> rules) {}
 
@@ -68,6 +81,71 @@ class CollectionOrderTest {
                 "{'list':[{'rules':{'*':'allow','eve':'deny'},'x':1}]}",
                 value -> value.list().getFirst().rules().putFirst("eve", "deny")))
         .isEqualTo("{'list':[{'rules':{'eve':'deny','*':'allow'},'x':1}]}");
+  }
+
+  @Test
+  void mergeStoresTheKeyOrderOfAnEditedElement() throws IOException {
+    assertThat(
+            updateRow(
+                createCodec(version, NamedPolicies.class),
+                "{'list':[{'name':'a','rules':{'*':'allow','eve':'deny'}}],'x':1}",
+                value -> {
+                  LinkedHashMap<String, String> rules = value.list().getFirst().rules();
+                  rules.putFirst("eve", "deny");
+                  value.list().set(0, new NamedRules("b", rules));
+                }))
+        .isEqualTo("{'list':[{'name':'b','rules':{'eve':'deny','*':'allow'}}],'x':1}");
+  }
+
+  @Test
+  void mergeSwapsElementsThatDifferOnlyInKeyOrder() throws IOException {
+    String first = "{'rules':{'*':'allow','eve':'deny'}}";
+    String second = "{'rules':{'eve':'deny','*':'allow'}}";
+    assertThat(
+            updateRow(
+                createCodec(version, NamedPolicies.class),
+                "{'list':[" + first + "," + second + "]}",
+                value -> Collections.reverse(value.list())))
+        .isEqualTo("{'list':[" + second + "," + first + "]}");
+  }
+
+  @Test
+  void randomMergeReadsBackInKeyOrder() throws IOException {
+    JsonCodec<NamedPolicies> codec = createCodec(version, NamedPolicies.class);
+    Random random = new Random(1);
+    for (int round = 0; round < 2000; round++) {
+      NamedPolicies value = createPolicies(random);
+      // The space and absent names make the row differ from its encoding, so that it is merged.
+      String stored = " " + encodeValue(createPolicies(random)).replace("'name':null,", "");
+      String merged;
+      try {
+        merged = mergeRow(codec, stored, value);
+      } catch (IOException e) {
+        assertThat(e).as("%s over %s", value, stored).hasMessageContaining("no unique id");
+        continue;
+      }
+      assertThat(TestCodecs.readRow(codec, merged)).as(stored).hasToString(value.toString());
+    }
+  }
+
+  private static NamedPolicies createPolicies(Random random) {
+    List<NamedRules> list = new ArrayList<>();
+    for (int count = random.nextInt(4); count > 0; count--) {
+      LinkedHashMap<String, String> rules = new LinkedHashMap<>();
+      random.ints(4, 0, 3).forEach(key -> rules.put("k" + key, "deny"));
+      list.add(new NamedRules(random.nextBoolean() ? null : "n" + random.nextInt(2), rules));
+    }
+    return new NamedPolicies(list);
+  }
+
+  @Test
+  void skippedKeyStaysAfterItsPredecessor() throws IOException {
+    assertThat(
+            updateRow(
+                createCodec(version, KnownRules.class),
+                "{'rules':{'bob':'deny','new':'allow'}}",
+                value -> value.rules().putFirst("eve", "deny")))
+        .isEqualTo("{'rules':{'eve':'deny','bob':'deny','new':'allow'}}");
   }
 
   @Test
