@@ -36,6 +36,19 @@ Keeping an earlier catalog adds a risk: it could silently stand in for a lost la
 The run therefore keeps that segment, at most about 33 MiB, in memory, and writes it again. A segment that was open at the copy and is closed at the move is still
 truncated, and reported as a gap. Renaming a segment at each append would avoid that, but every reader would race with the rename.
 
+## Attempts to break it
+
+A model compared exports with the values that it had written, and found no wrong state:
+
+| Trial | Result |
+|---|---|
+| A killed backup of 0.5.0 is continued, killed and continued | Every revision exports. |
+| Two copies run side by side, and are then moved together and continued | Every revision exports. |
+| Two different backups are moved together; a second run starts in a directory | Refused. |
+| The directory is renamed during a run | The run rewrites its open segment, reports a gap, and the later revisions export. |
+| 16 kills under load, with a snapshot every 2 s and restarts of the leader | 10 random revisions equal the replay of a watch. |
+| 0.5.0 runs again in a directory that this version has continued | It continues its old catalog, and this version then refuses the directory as two backups. |
+
 ## Tests
 
 `ArchiveFilesTest`: `backupThatIsMovedInAtAnyOperationIsKeptLikeTheRunningOne`, `earlierCopyThatIsMovedInCostsNoRevision`, `snapshotOfAKilledRunExpires`,

@@ -29,3 +29,8 @@ The first `onReload` is queued by whichever comes first on the loop: the end of 
 base revision, so each commit made after `addListener` returns still gets its `onCommit`. A stale mirror waits, because the listener's read would throw.
 
 Tests: `WatchCommandTest.marksTheLastChangeOfEachCommitUnderThePrefix`, `ListenerDispatcherTest`, `MirrorTest.disconnectedMirrorRefusesReadsThenReloads`, and the simulation's `CompleteNotifications`.
+
+## Attempts to break it
+
+A model ran 70 s of transactions and prefix deletions on three nodes, and restarted the leader every few seconds. A consumer resumed `watch` 25 times after limits, SIGINT, SIGTERM and SIGKILL,
+14 of them inside a commit, and its 72,122 changes gave the store's rows. So did each of 170 listeners, added at random to six loading and loaded mirrors.

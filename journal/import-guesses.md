@@ -28,6 +28,13 @@ The price is that a data cell which equals the key column's name, in those lines
 
 The lookahead also met invalid bytes, and blamed the header's line. It now names their own line, while the resume line stays at the start, because no row has been saved.
 
+A model testing it found two more imports that exited with 0:
+
+| Input | Result | Now |
+|---|---|---|
+| `--key-field user` on `user_id,role`, `ann,admin`, `bob,user`, or on a file without a header | `bob,user` became the header, and the rows above it were skipped as titles | Refused if the lines directly above have as many cells. One line of two cells, such as `Exported,today`, is too common a title to refuse, so `user_id,role` directly above `bob,user` is still misread. |
+| A second table, `id,team`, after line 20 | Saved under the first table's columns | A row whose key is the key column's name is refused without `--header-line`. |
+
 ## Repeated keys
 
 | Option | Verdict |
@@ -66,6 +73,8 @@ an application cannot build by concatenation. So a field other than the last is 
 ## PostgreSQL's cells
 
 `--type COLUMN=boolean` takes `t` and `f`, and `timestamp` converts to ISO 8601. A time without an offset stays local, because assuming UTC could move an expiry by hours.
+The CSV output of a real server imported correctly through a pipe, in three time zones, with `FORCE_QUOTE`, `jsonb` and offsets with seconds. Its text format keeps `\N` and
+backslash escapes as text, which the manual now says: the importer cannot tell them from a user's text.
 
 ## Other spellings
 

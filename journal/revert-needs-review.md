@@ -32,6 +32,12 @@ In Java, `apply` throws until `retainRows` or `retainKeys` was called. A new par
 The detector stays: it withholds rows that a reviewer would miss, and it covers traced revocations between the review and the commit.
 A revocation that writes nothing after the review is still undone, so the manual's last step repeats those.
 
+## Attempts to break it
+
+A model tried these plans on three nodes, and none restored an unreviewed row. Refused: commented, joined or truncated lines, an added or repeated member, and a plan from a wider
+selection. Read correctly: an empty plan, a byte order mark with CRLF, and `--plan` with `--key`, which intersect. A stale plan skipped the rows that were deleted or written since,
+and a repeated one kept a later delete.
+
 ## Tests
 
 `RevertReviewTest`. The other tests of `revert` apply a plan with every row, even the possibly revoked ones, so that the plan hides no fault of the detector.

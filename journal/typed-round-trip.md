@@ -35,7 +35,7 @@ The comparison replaces the verification of merges too, and the analysis of omit
 | Cycles | Assume that a visited pair is equal, and undo the assumptions of a failed trial | A stack of ancestors is exponential in a clique. |
 | Times | Accept another zone, and a truncated fraction of a second | Mappers do both by default or by a common setting. A tolerance of one second would accept an unstored `Instant.now()`, and equal JSON would accept the pattern `hh`. |
 | A getter's default for null | Accept only an empty collection | A `Boolean` that is null for "inherit" would be stored as false. |
-| A builder method without a getter | Accept, unless the class has an excluded field | Lombok's `@Singular` generates one, and the comparison sees every other effect. |
+| A builder method without a getter | Accept, unless the class has an excluded field and the method adds to no collection | Lombok's `@Singular` generates one, and the comparison sees every other effect. |
 | `""` or `[]` under `NON_EMPTY` | Store it | It read back as null, which may mean "no restriction". |
 | A class that cannot be decoded | Refuse the put | One such row fails every query of its table that returns it. |
 
@@ -49,7 +49,21 @@ A model tried about 50 further classes under both Jackson versions. These defect
 
 The comparison also refused a class in our own `QueryConversionTest`, which wrote epoch milliseconds and read them as seconds.
 
-A put still loses what the application declares unstored, and the comparator of a sorted set or map. Refusing a comparator would refuse every `TreeSet` that only orders its elements.
+A second model put and merged about 90 values on a running cluster, with this version and 0.5.0. The classes were generated by Lombok 1.18.42, Immutables 2.11.6 and
+AutoValue 1.11.0, or held Guava collections, back references, sealed interfaces and generics. Jackson 2.19.2 gave the same results as 2.23. Jackson 3 refuses the generated builders for their Jackson 2 annotations, as in 0.5.0.
+
+| Found | Decision |
+|---|---|
+| A merge ignored the order of a map's keys, so `putFirst("eve", "deny")` was stored after `"*": "allow"`. A row without unknown members kept it. | The merge applies the order, unless the map is a `HashMap`, `ConcurrentHashMap` or `Map.of`. The first fix missed edited array elements and elements that differ only in that order, hence the property test. Comparing the order in each put would refuse every mapper that sorts keys. |
+| A case-insensitive `TreeSet` of denied users read back as a `HashSet`. | A lost comparator is refused, although some only order their elements: nothing shows which. Natural order is accepted. |
+| Lombok's `@Singular` beside a cached hash or an ignored field made the class read-only. 0.5.0 stored it correctly. | A builder method whose plural is a collection property is accepted. An irregular plural is still refused. |
+| A time reads back in the mapper's zone, so its hour and date change; a format without a fraction moves it by under a second. | Kept, and the manual names the setting. The first is Jackson's default for every `OffsetDateTime.now()`, and the second is the application's format. |
+| A `LinkedHashSet` in a field of type `Set` reads back unordered. | Kept: that type promises no order. |
+
+Lombok's `@Jacksonized` with `boolean isAdmin` lost that field in 0.5.0, and is now refused. No edit of a default, alias, any-setter or set of records was lost.
+No further mechanism was found to be redundant: the large ones check reads or keep unknown members, and the comparison sees neither.
+
+A put still loses what the application declares unstored, and behavior that belongs to a collection's class, such as the order of a `PriorityQueue` in a field of type `Queue`.
 
 ## Cost
 
@@ -74,4 +88,4 @@ three runs on 4 cores of a busy machine. The absolute times varied twofold betwe
 
 ## Tests
 
-`RoundTripTest`, `UnstoredIndexTest`, and `TypedQueryTest` for a running cluster. On the jars of 0.5.0, 95 of the 136 cases of `RoundTripTest` fail.
+`RoundTripTest`, `CollectionOrderTest`, `UnstoredIndexTest`, and `TypedQueryTest` for a running cluster. On the jars of 0.5.0, 95 of the 136 cases of `RoundTripTest` fail.

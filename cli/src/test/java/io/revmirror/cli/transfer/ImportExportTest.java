@@ -259,6 +259,16 @@ class ImportExportTest {
   }
 
   @Test
+  void firstRowOfTwoColumnsIsNotTakenForTheHeader() throws IOException {
+    String prefix = UUID.randomUUID() + "/";
+    importText("a.csv", "user_id,role\nbob,user\ncy,viewer\n", "--key-field=user --prefix=" + prefix)
+        .waitForOutput();
+
+    Map<String, String> rows = readRows(prefix);
+    ExpectedFailure.assertFails("viewer", () -> assertThat(rows).isEmpty());
+  }
+
+  @Test
   void headerOfASecondTableIsRefusedBeyondTheLookahead() throws IOException {
     StringBuilder content = new StringBuilder("id,role\n");
     for (int index = 0; index < 25; index++) {
