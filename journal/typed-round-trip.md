@@ -84,6 +84,7 @@ three runs on 4 cores of a busy machine. The absolute times varied twofold betwe
 - A list gains because the record decoder takes no snapshot of it if the record's bytecode calls no method in a constructor or accessor.
 - The read of the plain record runs the same decoder in both versions. Removing its constructor checks altogether changed nothing
   (181, 116 and 199 ns against 182, 116 and 190, with a driver that was not kept), so they do not explain why typed lookups became slower after 0.4.0.
+- The key order and comparator checks came later. In one run against the build before them, 11 of the 12 puts took 0.87 to 1.07 times as long and one 1.47; the unchanged reads varied from 0.97 to 1.13.
 - Replacing a large set is slower, because the comparison hashes and pairs its elements.
 
 ## Tests

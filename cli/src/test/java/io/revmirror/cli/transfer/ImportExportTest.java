@@ -261,7 +261,8 @@ class ImportExportTest {
   @Test
   void firstRowOfTwoColumnsIsNotTakenForTheHeader() throws IOException {
     String prefix = UUID.randomUUID() + "/";
-    importText("a.csv", "user_id,role\nbob,user\ncy,viewer\n", "--key-field=user --prefix=" + prefix)
+    importText(
+            "a.csv", "user_id,role\nbob,user\ncy,viewer\n", "--key-field=user --prefix=" + prefix)
         .waitForOutput();
 
     Map<String, String> rows = readRows(prefix);
