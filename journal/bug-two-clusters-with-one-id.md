@@ -69,3 +69,7 @@ That takes two vouches under 0.5.0 and a clock that stepped back between them.
 
 `raft/model/lineage.pml` has 4,134,693 states with three entries, and takes 90 s with its five weakened variants, which all fail. With four entries it did not end in 100 s.
 `ClonedDiskRun` failed at first in seeds 312, 142 and 1563, each time because the harness checked the wrong invariants on the divergent node.
+Its first 10,000 seeds then passed. `DivergenceTest` fails without each of the sum, the leader's incarnation, the commit hint and the exception for a node that has another leader.
+
+On real processes, three copies made with `cp -a` elected a leader under 0.5.0 and elect none now. A node on a clone's disk exited with `DIGEST_MISMATCH` about 6 s after its start, on a busy machine,
+while the others committed. Three nodes moved one at a time, and three or one moved at once with `recover`, kept their rows.
