@@ -38,6 +38,7 @@ Three alternating runs of each version, on four cores of a machine whose load av
 - A backup caught up on those 27 MB in 2.2 to 2.7 s with 0.5.0, and in 2.0 to 2.9 s now.
 - In `bench fleet --mirrors 1 --passive-mirrors 1 --records 20000 --rate 300`, the passive mirror used 0.090 to 0.098 cores before this change, and 0.095 to 0.104 after it.
   The commit medians were 31, 36 and 48 ms before and 28, 60 and 62 ms after. They are queueing for the CPU, and compare nothing.
+- The simulation has no such noise. `SIMULATION_MAIN_CLASS=HedgingTable bin/simulate 0 10 40` gave a commit p99 of 7.7, 12.5 and 43.1 ms, and the same fetch rates, before and after.
 
 These clients no longer fall back to the wire version of older nodes, like all others. A backup is upgraded after the nodes.
 
