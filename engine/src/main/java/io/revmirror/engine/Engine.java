@@ -18,7 +18,7 @@ public interface Engine extends AutoCloseable {
   long INITIAL_REVISION = 1;
 
   /**
-   * Applies {@code batch} without publishing it. Adding a present index member, removing an absent
+   * Applies {@code batch} without publishing it. Adding a present index entry, removing an absent
    * one and deleting an absent row have no effect. A FAILED index has no members.
    *
    * <p>If a change is invalid, the exception leaves the published revision readable, and the engine
@@ -47,14 +47,14 @@ public interface Engine extends AutoCloseable {
 
   /**
    * Keeps rows readable through {@link EngineView#getRowsAt} from {@code revision} on, within the
-   * memory bound. History starts at the first call, and its floor never moves backward.
+   * memory bound. History starts at the first call, and its lower bound never moves backward.
    */
   void retainRowHistoryFrom(long revision);
 
   /**
    * Bounds the memory that open views retain, and separately that of the row history. Past it, the
-   * oldest views expire and the history's floor rises. The bound never exceeds half the size of all
-   * keys and values, or 256 MiB if that is more. Any thread may call this.
+   * oldest views expire and the history's lower bound rises. The bound never exceeds half the size
+   * of all keys and values, or 256 MiB if that is more. Any thread may call this.
    */
   void setMaxRetainedBytes(long maxRetainedBytes);
 

@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
 public interface EngineView extends RowReader, AutoCloseable {
   long getHistoryHash();
 
-  /** Returns the incrementally maintained, order-independent hash of all rows and index members. */
+  /** Returns the incrementally maintained, order-independent hash of all rows and index entries. */
   long getDigest();
 
-  /** Computes {@link #getDigest()} again by reading every row and index member. */
+  /** Computes {@link #getDigest()} again by reading every row and index entry. */
   long recomputeDigest();
 
   IndexCatalog getCatalog();
@@ -39,14 +39,14 @@ public interface EngineView extends RowReader, AutoCloseable {
   void prefetchRows(List<byte[]> keys);
 
   /** Like {@link #scanRows}, with each row as a member whose index key is empty. */
-  void scanRowMembers(KeyRange range, boolean reverse, long limit, IndexMemberVisitor visitor);
+  void scanRowMembers(KeyRange range, boolean reverse, long limit, IndexEntryVisitor visitor);
 
   /** Visits at most {@code limit} members in order of position (index key, then row key). */
   void scanIndex(
-      int indexId, KeyRange positionRange, boolean reverse, long limit, IndexMemberVisitor visitor);
+      int indexId, KeyRange positionRange, boolean reverse, long limit, IndexEntryVisitor visitor);
 
   default void scanIndex(
-      int indexId, KeyRange positionRange, boolean reverse, IndexMemberVisitor visitor) {
+      int indexId, KeyRange positionRange, boolean reverse, IndexEntryVisitor visitor) {
     scanIndex(indexId, positionRange, reverse, Long.MAX_VALUE, visitor);
   }
 

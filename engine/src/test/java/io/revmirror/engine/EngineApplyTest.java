@@ -37,7 +37,7 @@ class EngineApplyTest {
             commit
                 .putIndex(IndexDefinition.ofBuilding(1, SPEC, new byte[0]))
                 .putRow(KEY, VALUE, 2, 1)
-                .addIndexMember(1, INDEX_KEY, KEY));
+                .addIndexEntry(1, INDEX_KEY, KEY));
     engine.publish();
   }
 
@@ -92,7 +92,7 @@ class EngineApplyTest {
             () ->
                 applyCommit(
                     commit ->
-                        commit.putRow(KEY, VALUE, 2, 2).addIndexMember(1, INDEX_KEY, OTHER_KEY)))
+                        commit.putRow(KEY, VALUE, 2, 2).addIndexEntry(1, INDEX_KEY, OTHER_KEY)))
         .isInstanceOf(MalformedDataException.class);
     assertThatIllegalStateException().isThrownBy(engine::publish);
     assertThatIllegalStateException().isThrownBy(() -> applied.getRow(KEY));
@@ -106,9 +106,9 @@ class EngineApplyTest {
     applyCommit(
         commit ->
             commit
-                .addIndexMember(1, INDEX_KEY, KEY)
-                .removeIndexMember(1, new byte[] {5}, KEY)
-                .removeIndexMember(1, INDEX_KEY, OTHER_KEY)
+                .addIndexEntry(1, INDEX_KEY, KEY)
+                .removeIndexEntry(1, new byte[] {5}, KEY)
+                .removeIndexEntry(1, INDEX_KEY, OTHER_KEY)
                 .deleteRow(OTHER_KEY));
     assertThat(applied.countIndex(1, KeyRange.ALL)).isOne();
     assertThat(applied.getDigest()).isEqualTo(digest);
@@ -116,15 +116,14 @@ class EngineApplyTest {
 
   @Test
   void indexKeyThatExtendsAnotherIsRefused() {
-    assertThatThrownBy(
-            () -> applyCommit(commit -> commit.addIndexMember(1, new byte[] {4, 4}, KEY)))
+    assertThatThrownBy(() -> applyCommit(commit -> commit.addIndexEntry(1, new byte[] {4, 4}, KEY)))
         .isInstanceOf(MalformedDataException.class);
   }
 
   @Test
   void failedIndexHasNoMembers() {
     applyCommit(commit -> commit.putIndex(IndexDefinition.ofFailed(1, SPEC, "cause")));
-    applyCommit(commit -> commit.addIndexMember(1, INDEX_KEY, KEY));
+    applyCommit(commit -> commit.addIndexEntry(1, INDEX_KEY, KEY));
     assertThat(applied.countIndex(1, KeyRange.ALL)).isZero();
     assertThat(applyCommit(commit -> commit.deleteRow(KEY))).isZero();
   }
@@ -134,8 +133,8 @@ class EngineApplyTest {
     assertThat(
             List.of(
                 applied.getDigest(),
-                applyCommit(commit -> commit.removeIndexMember(1, INDEX_KEY, KEY)),
-                applyCommit(commit -> commit.addIndexMember(1, new byte[] {5}, KEY)),
+                applyCommit(commit -> commit.removeIndexEntry(1, INDEX_KEY, KEY)),
+                applyCommit(commit -> commit.addIndexEntry(1, new byte[] {5}, KEY)),
                 applyCommit(commit -> commit.putRow(KEY, VALUE, 2, 1)),
                 applyCommit(commit -> commit.putRow(OTHER_KEY, VALUE, 6, 1))))
         .doesNotHaveDuplicates();

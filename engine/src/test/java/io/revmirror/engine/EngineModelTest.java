@@ -68,14 +68,14 @@ class EngineModelTest {
           history.commitRandomChanges(30, 0.45);
           models.put(history.getModel().revision, history.getModel().copyState());
         }
-        long floorRevision = Math.max(1, history.getModel().revision - 60);
-        engine.retainRowHistoryFrom(floorRevision);
+        long lowerBoundRevision = Math.max(1, history.getModel().revision - 60);
+        engine.retainRowHistoryFrom(lowerBoundRevision);
         history.publishTo(engine);
         if (random.nextInt(10) == 0) {
           view.close();
           view = engine.openView();
-          assertThat(view.getOldestRowRevision()).isEqualTo(floorRevision);
-          models.headMap(floorRevision).clear();
+          assertThat(view.getOldestRowRevision()).isEqualTo(lowerBoundRevision);
+          models.headMap(lowerBoundRevision).clear();
         }
         long revision = random.nextLong(view.getOldestRowRevision(), view.getRevision() + 1);
         RowReader rows = view.getRowsAt(revision);

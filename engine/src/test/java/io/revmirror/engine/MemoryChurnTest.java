@@ -51,7 +51,7 @@ class MemoryChurnTest {
   }
 
   @Test
-  void rowOf150BytesWithOneIndexMemberTakesUnder220() {
+  void rowOf150BytesWithOneIndexEntryTakesUnder220() {
     history.commitCreateIndex(1);
     publishEach(0, ROW_COUNT, keyNumber -> history.commitPut(keyNumber, 135));
     assertThat(engine.getWriterView().getDataBytes()).isEqualTo(150L * ROW_COUNT);

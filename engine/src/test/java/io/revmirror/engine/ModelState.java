@@ -41,7 +41,7 @@ public final class ModelState {
     assertContentMatches(view);
   }
 
-  /** Checks all rows and index members of {@code view}. */
+  /** Checks all rows and index entries of {@code view}. */
   public void assertContentMatches(EngineView view) {
     assertThat(view.getRowCount()).isEqualTo(rows.size());
     assertThat(view.getDataBytes())

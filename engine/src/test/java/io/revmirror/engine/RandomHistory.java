@@ -85,7 +85,7 @@ public final class RandomHistory {
                 (indexId, members) -> {
                   for (byte[] indexKey : deriveIndexKeys(indexId, nextValue(1))) {
                     if (!members.containsKey(Keys.concat(indexKey, key))) {
-                      builder.removeIndexMember(indexId, indexKey, key);
+                      builder.removeIndexEntry(indexId, indexKey, key);
                     }
                   }
                   if (row != null) {
@@ -186,14 +186,14 @@ public final class RandomHistory {
 
   private void addMembers(int indexId, StoredRow row) {
     for (byte[] indexKey : deriveIndexKeys(indexId, row.value())) {
-      builder.addIndexMember(indexId, indexKey, row.key());
+      builder.addIndexEntry(indexId, indexKey, row.key());
       model.indexes.get(indexId).put(Keys.concat(indexKey, row.key()), row.key());
     }
   }
 
   private void removeMembers(int indexId, StoredRow row) {
     for (byte[] indexKey : deriveIndexKeys(indexId, row.value())) {
-      builder.removeIndexMember(indexId, indexKey, row.key());
+      builder.removeIndexEntry(indexId, indexKey, row.key());
       model.indexes.get(indexId).remove(Keys.concat(indexKey, row.key()));
     }
   }

@@ -106,7 +106,7 @@ public record BulkTable(int capacity, int rowBytes, long firstWrite, long endWri
       recorder
           .getViolations()
           .addViolation(
-              "the bulk table has %d rows and %d index members, expected %d"
+              "the bulk table has %d rows and %d index entries, expected %d"
                   .formatted(rowCount, memberCount, getRowCount()));
     }
     RandomGenerator random = recorder.createRandom("bulkRows");

@@ -121,7 +121,7 @@ public record ContentDigests(Map<String, Long> rowDigests, Map<String, Long> ind
     // The count reveals a member of an entry that the data set does not have.
     RecordType type = range.table().getType();
     if (range.endEntryId() == range.table().getEndEntryId()) {
-      indexDigests.put(describeMemberCount(type), view.countIndexMembers(type));
+      indexDigests.put(describeMemberCount(type), view.countIndexEntries(type));
     }
   }
 

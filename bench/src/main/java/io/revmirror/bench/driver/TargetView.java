@@ -16,5 +16,5 @@ public interface TargetView {
   long countRows(RecordType type, String entryName);
 
   /** Counts the members of all entries of the index of {@code type}. */
-  long countIndexMembers(RecordType type);
+  long countIndexEntries(RecordType type);
 }

@@ -195,7 +195,9 @@ class PossiblyRevokedTest extends BackupFixture {
     assertThat(client.getCommitStatistics().conflictCount()).isZero();
   }
 
-  /** A steady stream of such updates through etcd, which waits for no lease, slows the revert. */
+  /**
+   * A steady stream of such updates through etcd, which waits for no retry lock, slows the revert.
+   */
   @Test
   void updateOfAnotherIntegerEntryThatThePlanHasNotSeenCausesNoConflict() throws IOException {
     RevertPlan plan = prepareIndexedRestore();

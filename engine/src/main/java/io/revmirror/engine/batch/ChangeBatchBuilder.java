@@ -9,8 +9,8 @@ import io.revmirror.engine.model.TransactionId;
  * Encodes one {@link ChangeBatch}. Each commit is {@link #beginCommit}, its changes, then {@link
  * #endCommit}.
  *
- * <p>Within a commit a key has at most one row change, and an index member is removed before its
- * row is deleted and added after its row is put.
+ * <p>Within a commit a key has at most one row change, and an index entry is removed before its row
+ * is deleted and added after its row is put.
  */
 public final class ChangeBatchBuilder {
   private static final int NO_OPEN_COMMIT = -1;
@@ -79,12 +79,12 @@ public final class ChangeBatchBuilder {
     return RemovalEncoding.writeEtcdDeletion(this, deletion);
   }
 
-  public ChangeBatchBuilder addIndexMember(int indexId, byte[] indexKey, byte[] key) {
-    return writeMemberChange(ChangeType.ADD_INDEX_MEMBER, indexId, indexKey, key);
+  public ChangeBatchBuilder addIndexEntry(int indexId, byte[] indexKey, byte[] key) {
+    return writeEntryChange(ChangeType.ADD_INDEX_ENTRY, indexId, indexKey, key);
   }
 
-  public ChangeBatchBuilder removeIndexMember(int indexId, byte[] indexKey, byte[] key) {
-    return writeMemberChange(ChangeType.REMOVE_INDEX_MEMBER, indexId, indexKey, key);
+  public ChangeBatchBuilder removeIndexEntry(int indexId, byte[] indexKey, byte[] key) {
+    return writeEntryChange(ChangeType.REMOVE_INDEX_ENTRY, indexId, indexKey, key);
   }
 
   public ChangeBatchBuilder putIndex(IndexDefinition definition) {
@@ -134,8 +134,8 @@ public final class ChangeBatchBuilder {
     return new ChangeBatch(writer.writeRaw(metadata).toByteArray());
   }
 
-  /** Writes both lengths first, so that the member's position is contiguous in the batch. */
-  private ChangeBatchBuilder writeMemberChange(
+  /** Writes both lengths first, so that the entry's position is contiguous in the batch. */
+  private ChangeBatchBuilder writeEntryChange(
       ChangeType type, int indexId, byte[] indexKey, byte[] key) {
     beginChange(type).writeVarInt(indexId).writeVarInt(indexKey.length).writeVarInt(key.length);
     writer.writeRaw(indexKey).writeRaw(key);

@@ -78,8 +78,8 @@ public final class ChangeCursor {
     switch (type) {
       case PUT_ROW -> readRow();
       case DELETE_ROW, DELETE_ABSENT_KEY -> readPosition(Keys.ROW_SPACE, 0);
-      case ADD_INDEX_MEMBER -> readPosition(reader.readVarInt(), reader.readVarInt());
-      case REMOVE_INDEX_MEMBER -> readRemoval();
+      case ADD_INDEX_ENTRY -> readPosition(reader.readVarInt(), reader.readVarInt());
+      case REMOVE_INDEX_ENTRY -> readRemoval();
       case DELETE_ABSENT_RANGE, ETCD_DELETION -> readRangeChange();
       case PUT_INDEX -> {
         indexDefinition = IndexDefinition.readFrom(reader);

@@ -7,11 +7,11 @@ package io.revmirror.engine.batch;
 public enum ChangeType {
   PUT_ROW,
   DELETE_ROW,
-  ADD_INDEX_MEMBER,
-  REMOVE_INDEX_MEMBER,
+  ADD_INDEX_ENTRY,
+  REMOVE_INDEX_ENTRY,
   /** Creates an index or replaces its definition. */
   PUT_INDEX,
-  /** Removes an index with all its members. */
+  /** Removes an index with all its entries. */
   DROP_INDEX,
   /** Records a delete of a key that had no row. */
   DELETE_ABSENT_KEY,

@@ -22,20 +22,20 @@ final class RemovalEncoding {
   private RemovalEncoding() {}
 
   static ChangeBatchBuilder writeAbsentKey(ChangeBatchBuilder builder, byte[] key) {
-    return builder.removeIndexMember(Keys.ROW_SPACE, EMPTY_KEY, key);
+    return builder.removeIndexEntry(Keys.ROW_SPACE, EMPTY_KEY, key);
   }
 
   static ChangeBatchBuilder writeAbsentRange(ChangeBatchBuilder builder, KeyRange range) {
     ByteWriter indexKey = new ByteWriter();
     range.writeTo(indexKey);
-    return builder.removeIndexMember(Keys.ROW_SPACE, indexKey.toByteArray(), EMPTY_KEY);
+    return builder.removeIndexEntry(Keys.ROW_SPACE, indexKey.toByteArray(), EMPTY_KEY);
   }
 
   static ChangeBatchBuilder writeEtcdDeletion(ChangeBatchBuilder builder, EtcdDeletion deletion) {
     ByteWriter indexKey = new ByteWriter();
     EMPTY_RANGE.writeTo(indexKey);
     deletion.writeTo(indexKey);
-    return builder.removeIndexMember(Keys.ROW_SPACE, indexKey.toByteArray(), EMPTY_KEY);
+    return builder.removeIndexEntry(Keys.ROW_SPACE, indexKey.toByteArray(), EMPTY_KEY);
   }
 
   /**

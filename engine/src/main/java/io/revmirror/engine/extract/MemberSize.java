@@ -1,6 +1,6 @@
 package io.revmirror.engine.extract;
 
-/** A number of index members, and the total length of their index keys and row keys. */
+/** A number of index entries, and the total length of their index keys and row keys. */
 record MemberSize(long memberCount, long byteCount) {
   static final MemberSize ZERO = new MemberSize(0, 0);
 

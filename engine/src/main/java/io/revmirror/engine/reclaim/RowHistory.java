@@ -5,11 +5,11 @@ import io.revmirror.engine.memory.LongQueue;
 import java.util.function.LongUnaryOperator;
 
 /**
- * Delays the retirement of row versions, so that rows stay readable at revisions from a floor on.
- * Until a floor is set, versions go straight to the {@link Reclaimer}.
+ * Delays the retirement of row versions, so that rows stay readable at revisions from a lower bound
+ * on. Until a lower bound is set, versions go straight to the {@link Reclaimer}.
  *
- * <p>A view keeps the floor of its epoch: versions released by a later floor are retired in a later
- * epoch, where the view's pin protects them.
+ * <p>A view keeps the lower bound of its epoch: versions released by a later lower bound are
+ * retired in a later epoch, where the view's pin protects them.
  */
 public final class RowHistory {
   private static final int MIN_STEP_BLOCKS = 64;
@@ -21,7 +21,7 @@ public final class RowHistory {
   private final LongQueue endRevisions;
 
   private boolean isEnabled;
-  private long floorRevision;
+  private long lowerBoundRevision;
   private long additionsSinceStep;
 
   public RowHistory(BlockAllocator allocator, Reclaimer reclaimer) {
@@ -34,14 +34,14 @@ public final class RowHistory {
     return isEnabled;
   }
 
-  /** Raises the floor. History starts at the {@code appliedRevision} of the first call. */
-  public void raiseFloor(long revision, long appliedRevision) {
-    floorRevision = Math.max(revision, isEnabled ? floorRevision : appliedRevision);
+  /** Raises the lower bound. History starts at the {@code appliedRevision} of the first call. */
+  public void raiseLowerBound(long revision, long appliedRevision) {
+    lowerBoundRevision = Math.max(revision, isEnabled ? lowerBoundRevision : appliedRevision);
     isEnabled = true;
   }
 
   public long getOldestRevision(long appliedRevision) {
-    return isEnabled ? Math.min(floorRevision, appliedRevision) : appliedRevision;
+    return isEnabled ? Math.min(lowerBoundRevision, appliedRevision) : appliedRevision;
   }
 
   /** Takes over a version that only revisions below {@code endRevision} need. */
@@ -56,8 +56,8 @@ public final class RowHistory {
   }
 
   /**
-   * Retires a bounded number of versions below the floor, and raises the floor while the history
-   * exceeds {@code maxBytes}.
+   * Retires a bounded number of versions below the lower bound, and raises the lower bound while
+   * the history exceeds {@code maxBytes}.
    *
    * @return whether more versions may be ready to retire
    */
@@ -65,7 +65,7 @@ public final class RowHistory {
     long budget = MIN_STEP_BLOCKS + 2 * additionsSinceStep;
     additionsSinceStep = 0;
     for (; budget > 0 && canRetireOldest(maxBytes); budget--) {
-      floorRevision = Math.max(floorRevision, endRevisions.removeFirst());
+      lowerBoundRevision = Math.max(lowerBoundRevision, endRevisions.removeFirst());
       versions.moveFirstTo(reclaimer::retireBlock);
     }
     return budget == 0;
@@ -77,8 +77,8 @@ public final class RowHistory {
     return versions.relocateNext(relocateVersion);
   }
 
-  public long getFloorRevision() {
-    return floorRevision;
+  public long getLowerBoundRevision() {
+    return lowerBoundRevision;
   }
 
   public long getTotalBytes() {
@@ -87,6 +87,6 @@ public final class RowHistory {
 
   private boolean canRetireOldest(long maxBytes) {
     return !versions.isEmpty()
-        && (endRevisions.getFirst() <= floorRevision || versions.getTotalBytes() > maxBytes);
+        && (endRevisions.getFirst() <= lowerBoundRevision || versions.getTotalBytes() > maxBytes);
   }
 }

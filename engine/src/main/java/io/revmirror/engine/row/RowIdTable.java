@@ -204,7 +204,7 @@ public final class RowIdTable {
 
   private static long requireAddress(long entry) {
     if (entry <= NULL) {
-      throw new IllegalStateException("an index member refers to a deleted row");
+      throw new IllegalStateException("an index entry refers to a deleted row");
     }
     return entry;
   }

@@ -17,7 +17,7 @@ import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The encoding of a chunk: one zstd frame of rows or of index members. All numbers are varints.
+ * The encoding of a chunk: one zstd frame of rows or of index entries. All numbers are varints.
  *
  * <pre>
  * row    = keyLength valueLength version age modRevision key value

@@ -12,7 +12,7 @@ import java.util.zip.CRC32C;
 /**
  * Identifies a snapshot and lists its chunks.
  *
- * @param digest the digest of the rows and index members, which a load verifies
+ * @param digest the digest of the rows and index entries, which a load verifies
  * @param chunks row chunks in key order, then each index's chunks in position order
  * @param attachment state of the store nodes, opaque to the engine
  */

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Encodes a view as chunks and a manifest. Thread-safe: chunks are delimited one after another,
  * which is cheap, and can be encoded in parallel.
  *
- * <p>Chunk boundaries and bytes depend only on the rows and index members, so replicas of one
+ * <p>Chunk boundaries and bytes depend only on the rows and index entries, so replicas of one
  * revision write identical chunks.
  */
 public final class SnapshotWriter implements AutoCloseable {

@@ -8,7 +8,7 @@ import io.revmirror.engine.row.RowVersion;
 import java.util.Arrays;
 
 /**
- * The next changes of rows and index members, parsed once, from any number of batches. Reusable.
+ * The next changes of rows and index entries, parsed once, from any number of batches. Reusable.
  *
  * <p>A change costs three dependent cache misses: hash slot, newest version and id table entry.
  * Taking each step for the whole window in a tight loop makes the misses overlap.
@@ -54,7 +54,7 @@ final class ChangeWindow {
     ChangeType type = cursor.getType();
     change.batchIndex = batchIndex;
     change.isRowChange = type == ChangeType.PUT_ROW || type == ChangeType.DELETE_ROW;
-    change.isAddition = type == ChangeType.PUT_ROW || type == ChangeType.ADD_INDEX_MEMBER;
+    change.isAddition = type == ChangeType.PUT_ROW || type == ChangeType.ADD_INDEX_ENTRY;
     change.indexId = cursor.getIndexId();
     change.indexKeyLength = cursor.getIndexKeyLength();
     change.keyOffset = cursor.getKeyOffset();

@@ -79,7 +79,7 @@ public final class ChunkImporter {
   public void addMember(byte[] indexKey, long rowRank) {
     if (rowRank >= owner.getRowCount()) {
       throw new MalformedDataException(
-          "an index member refers to row " + rowRank + " of " + owner.getRowCount());
+          "an index entry refers to row " + rowRank + " of " + owner.getRowCount());
     }
     treeLoader.appendMember(indexKey, (int) rowRank);
   }

@@ -6,7 +6,7 @@ import io.revmirror.engine.model.StoredRow;
 import io.revmirror.engine.row.RowSlice;
 
 /**
- * The terms of a replica's digest, which is their sum modulo 2^64 over all rows and index members.
+ * The terms of a replica's digest, which is their sum modulo 2^64 over all rows and index entries.
  * Snapshots store the digest, so these functions are part of the snapshot format.
  */
 final class Digests {

@@ -1,6 +1,6 @@
 package io.revmirror.engine.store;
 
-import io.revmirror.engine.IndexMemberVisitor;
+import io.revmirror.engine.IndexEntryVisitor;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.StoredRow;
 import org.jspecify.annotations.Nullable;
@@ -25,12 +25,12 @@ final class MergedScan {
       RowScanner nullTree,
       boolean reverse,
       long limit,
-      IndexMemberVisitor visitor) {
+      IndexEntryVisitor visitor) {
     Input first = new Input(mainTree);
     Input second = new Input(nullTree);
     for (long count = 0; count < limit; count++) {
       Input next = selectNext(first, second, reverse);
-      if (next.row == null || !visitor.visitMember(next.scanner.getIndexKey(), next.row)) {
+      if (next.row == null || !visitor.visitEntry(next.scanner.getIndexKey(), next.row)) {
         return;
       }
       next.row = next.scanner.nextRow();

@@ -112,7 +112,7 @@ public final class OffHeapEngine implements Engine {
 
   @Override
   public synchronized void retainRowHistoryFrom(long revision) {
-    memory.history().raiseFloor(revision, writerView.getRevision());
+    memory.history().raiseLowerBound(revision, writerView.getRevision());
   }
 
   @Override

@@ -2,7 +2,7 @@ package io.revmirror.engine.store;
 
 import static io.revmirror.engine.memory.NativeMemory.NULL;
 
-import io.revmirror.engine.IndexMemberVisitor;
+import io.revmirror.engine.IndexEntryVisitor;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.engine.row.RowVersion;
 import io.revmirror.engine.tree.TreeCursor;
@@ -54,7 +54,7 @@ final class RowScanner {
   }
 
   /** Visits the remaining rows, each outside an access, until {@code visitor} returns false. */
-  void visitMembers(IndexMemberVisitor visitor) {
+  void visitMembers(IndexEntryVisitor visitor) {
     visitor.expectMembers(unfetchedCount);
     boolean readsValues = visitor.readsValues();
     boolean isContinuing = true;
@@ -63,7 +63,7 @@ final class RowScanner {
     }
   }
 
-  private boolean visitNextMember(IndexMemberVisitor visitor, boolean readsValues) {
+  private boolean visitNextMember(IndexEntryVisitor visitor, boolean readsValues) {
     StoredRow row = view.<@Nullable StoredRow>runAccess(state, () -> copyNextRow(readsValues));
     return row != null
         && visitor.visitFields(

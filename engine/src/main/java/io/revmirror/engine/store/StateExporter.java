@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 
 /**
- * Reads a view by rank, for a snapshot. Row ids differ between replicas, so index members are
+ * Reads a view by rank, for a snapshot. Row ids differ between replicas, so index entries are
  * exported with the rank of their row in key order instead.
  *
  * <p>{@link #delimitChunk} records those ranks, and so must have covered all rows before any member

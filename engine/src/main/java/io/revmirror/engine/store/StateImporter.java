@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 /**
  * Builds an engine from sorted chunks that arrive in any order, on any number of threads.
  *
- * <p>A row's id is its rank, so a chunk of index members needs nothing from the chunks of rows.
+ * <p>A row's id is its rank, so a chunk of index entries needs nothing from the chunks of rows.
  * Each thread borrows a {@link ChunkImporter} with its own allocator. Threads share only the hash
  * table, which is presized and filled by compare-and-set, and disjoint parts of the other tables.
  */

@@ -92,7 +92,7 @@ final class VersionRelocator {
       }
       stepBytes += CACHE_LINE_BYTES;
       successor = current;
-      current = RowVersion.findPreviousVersion(current, memory.history().getFloorRevision());
+      current = RowVersion.findPreviousVersion(current, memory.history().getLowerBoundRevision());
     }
     long copy = replaceByCopy(version);
     if (current == version && successor == NULL) {

@@ -20,7 +20,7 @@ final class ChangeBatchTest {
     builder
         .beginCommit(new TransactionId(7, 1))
         .putRow(KEY, VALUE, 4, 2)
-        .addIndexMember(3, INDEX_KEY, KEY)
+        .addIndexEntry(3, INDEX_KEY, KEY)
         .endCommit();
     return builder.beginCommit(new TransactionId(7, 3)).deleteRow(KEY).endCommit();
   }

@@ -84,7 +84,7 @@ final class ApplyWorkloads {
   private void writeChanges(List<Change> changes) {
     for (Change change : changes) {
       if (change.oldOwner != ABSENT && change.oldOwner != change.newOwner) {
-        builder.removeIndexMember(change.indexId, encodeOwner(change.oldOwner), change.key);
+        builder.removeIndexEntry(change.indexId, encodeOwner(change.oldOwner), change.key);
       }
     }
     for (Change change : changes) {
@@ -96,7 +96,7 @@ final class ApplyWorkloads {
     }
     for (Change change : changes) {
       if (change.newOwner != ABSENT && change.oldOwner != change.newOwner) {
-        builder.addIndexMember(change.indexId, encodeOwner(change.newOwner), change.key);
+        builder.addIndexEntry(change.indexId, encodeOwner(change.newOwner), change.key);
       }
     }
   }

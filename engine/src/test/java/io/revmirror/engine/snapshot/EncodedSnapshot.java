@@ -29,7 +29,7 @@ public record EncodedSnapshot(SnapshotManifest manifest, List<byte[]> chunks) {
     return writeSnapshot(engine, 4 << 20).loadEngine();
   }
 
-  /** Loads the chunks in parallel, starting with the index members. */
+  /** Loads the chunks in parallel, starting with the index entries. */
   Engine loadEngine() {
     try (SnapshotLoader loader = new SnapshotLoader(manifest)) {
       IntStream.range(0, chunks.size())

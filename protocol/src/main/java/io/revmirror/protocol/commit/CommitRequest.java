@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param readsCatalog whether the creation, drop or change of state of any index after {@code
  *     readRevision} is a conflict
  * @param validatesOnlyRemovals whether the leader may ignore changes in {@code readRanges} that
- *     delete no row and remove no index member. It needs {@code readsCatalog}.
+ *     delete no row and remove no index entry. It needs {@code readsCatalog}.
  */
 public record CommitRequest(
     TransactionId transactionId,

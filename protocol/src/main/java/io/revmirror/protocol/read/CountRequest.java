@@ -5,7 +5,7 @@ import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.model.KeyRange;
 
 /**
- * Counts rows or index members. The reply is {@link CountReply}.
+ * Counts rows or index entries. The reply is {@link CountReply}.
  *
  * @param space 0 for a range of row keys, otherwise an index id
  */

@@ -148,7 +148,7 @@ public final class Replica {
 
   void tick() {
     if (!engineWriter.isWriting()) {
-      rowHistory.advanceFloor(state.getEngine(), context.getNanoTime());
+      rowHistory.advanceLowerBound(state.getEngine(), context.getNanoTime());
     }
     if (publishedIndex == appliedIndex) {
       state.getEngine().reclaimMemory();
@@ -177,7 +177,7 @@ public final class Replica {
     for (long digest : digests) {
       digestMonitor.recordDigest(++publishedIndex, digest);
     }
-    rowHistory.advanceFloor(state.getEngine(), context.getNanoTime());
+    rowHistory.advanceLowerBound(state.getEngine(), context.getNanoTime());
     releaseWaiters();
     drainScheduler.run();
   }

@@ -28,7 +28,7 @@ public final class RowHistory {
     discardHistory(engine);
   }
 
-  void advanceFloor(Engine engine, long nowNanos) {
+  void advanceLowerBound(Engine engine, long nowNanos) {
     if (retentionNanos == 0
         || (!samples.isEmpty()
             && nowNanos - samples.getLast().timeNanos() < SAMPLE_INTERVAL_NANOS)) {

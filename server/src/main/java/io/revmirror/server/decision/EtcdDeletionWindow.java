@@ -29,12 +29,12 @@ public final class EtcdDeletionWindow {
   private int byteCount;
 
   /** The window holds the entries of all later revisions. */
-  private long floorRevision;
+  private long lowerBoundRevision;
 
   public EtcdDeletionWindow(ReplicatedState state, PendingState pending, Batcher batcher) {
     this.pending = pending;
     this.batcher = batcher;
-    this.floorRevision = pending.getRevision();
+    this.lowerBoundRevision = pending.getRevision();
     state.listUnrecordedDeletions().forEach(this::addEntry);
   }
 
@@ -50,7 +50,8 @@ public final class EtcdDeletionWindow {
    * that is recorded there may have covered one of its keys. It can be the next revision.
    */
   public long findMissedRevision(CommitRequest request) {
-    if (request.readRevision() >= (entries.isEmpty() ? floorRevision : entries.getLast().revision)
+    if (request.readRevision()
+            >= (entries.isEmpty() ? lowerBoundRevision : entries.getLast().revision)
         || !validatesRangeDeletions(request)) {
       return request.readRevision();
     }
@@ -60,7 +61,7 @@ public final class EtcdDeletionWindow {
         .filter(entry -> keys.findFirstKey(entry.deletion.range()) != null)
         .mapToLong(Entry::revision)
         .findFirst()
-        .orElse(floorRevision);
+        .orElse(lowerBoundRevision);
   }
 
   private void addEntry(EtcdDeletion deletion) {
@@ -69,7 +70,7 @@ public final class EtcdDeletionWindow {
     while (byteCount > MAX_BYTES) {
       Entry oldest = entries.remove();
       byteCount -= oldest.deletion.estimateBytes();
-      floorRevision = oldest.revision;
+      lowerBoundRevision = oldest.revision;
     }
   }
 

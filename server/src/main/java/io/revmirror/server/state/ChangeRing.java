@@ -44,15 +44,17 @@ final class ChangeRing {
   // Address 0, the head of an empty chain, is always below the tail.
   private long tailAddress = SEGMENT_BYTES;
   private long headAddress = SEGMENT_BYTES;
-  private long floorRevision;
+  private long lowerBoundRevision;
 
-  /** Creates a ring for the changes after {@code floorRevision}. Segments are allocated on use. */
-  ChangeRing(long capacityBytes, long floorRevision) {
+  /**
+   * Creates a ring for the changes after {@code lowerBoundRevision}. Segments are allocated on use.
+   */
+  ChangeRing(long capacityBytes, long lowerBoundRevision) {
     int segmentCount = Integer.highestOneBit(Math.toIntExact(capacityBytes) / SEGMENT_BYTES);
     this.segments = new ByteBuffer[Math.max(2, segmentCount)];
     this.lastRevisionBySegment = new long[segments.length];
     this.hashChainHeads = new long[2 * HASH_CHAINS_PER_SEGMENT * segments.length];
-    this.floorRevision = floorRevision;
+    this.lowerBoundRevision = lowerBoundRevision;
   }
 
   private ChangeRing(ChangeRing source, long tailAddress) {
@@ -78,8 +80,8 @@ final class ChangeRing {
   }
 
   /** Returns the lowest revision after which the ring holds every change. */
-  long getFloorRevision() {
-    return floorRevision;
+  long getLowerBoundRevision() {
+    return lowerBoundRevision;
   }
 
   void append(long revision, int space, int hash, byte[] source, int start, int length) {
@@ -136,7 +138,7 @@ final class ChangeRing {
     if (getOffset(address) == 0) {
       int segmentIndex = getSegmentIndex(address);
       if (segments[segmentIndex] != null) {
-        floorRevision = lastRevisionBySegment[segmentIndex];
+        lowerBoundRevision = lastRevisionBySegment[segmentIndex];
         tailAddress += SEGMENT_BYTES;
       }
       if (segments[segmentIndex] == null || sharedSegments.get(segmentIndex)) {

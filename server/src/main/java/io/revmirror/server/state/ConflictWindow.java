@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * which a {@link PrefixFilter} spares most key ranges.
  *
  * <p>Each search returns the newest matching change after the read revision, which must be at least
- * {@link #getFloorRevision()}. A search of ranges calls {@code onComparison} for each change that
- * it compares. Not thread-safe.
+ * {@link #getLowerBoundRevision()}. A search of ranges calls {@code onComparison} for each change
+ * that it compares. Not thread-safe.
  */
 public final class ConflictWindow {
   private static final Hasher64 HASHER = Hashing.komihash5_0();
@@ -33,14 +33,14 @@ public final class ConflictWindow {
   private final ChangeRing ring;
   private final PrefixFilter rowPrefixes;
 
-  public ConflictWindow(long capacityBytes, long floorRevision) {
-    ring = new ChangeRing(capacityBytes, floorRevision);
+  public ConflictWindow(long capacityBytes, long lowerBoundRevision) {
+    ring = new ChangeRing(capacityBytes, lowerBoundRevision);
     rowPrefixes = new PrefixFilter((int) (capacityBytes / CAPACITY_BYTES_PER_PREFIX_SLOT));
   }
 
   /** Returns the lowest read revision that this window can validate. */
-  public long getFloorRevision() {
-    return ring.getFloorRevision();
+  public long getLowerBoundRevision() {
+    return ring.getLowerBoundRevision();
   }
 
   /**
@@ -60,7 +60,7 @@ public final class ConflictWindow {
             recordRowChange(cursor);
             DeletedRanges.recordRange(ring, cursor.copyKeyRange(), cursor.getRevision());
           }
-          case ADD_INDEX_MEMBER, REMOVE_INDEX_MEMBER -> recordEntryChange(cursor, catalog);
+          case ADD_INDEX_ENTRY, REMOVE_INDEX_ENTRY -> recordEntryChange(cursor, catalog);
           case PUT_INDEX -> catalog = catalog.withIndex(cursor.getIndexDefinition());
           case DROP_INDEX -> catalog = catalog.withoutIndex(cursor.getIndexId());
           case ETCD_DELETION -> {}

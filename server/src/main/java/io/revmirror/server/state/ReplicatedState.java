@@ -90,7 +90,7 @@ public final class ReplicatedState {
     }
     metadata.etcdDeletions().forEach(unrecordedDeletions::addDeletion);
     catalog = window.recordBatch(batch, catalog);
-    if (window.getFloorRevision() > initialRevision) {
+    if (window.getLowerBoundRevision() > initialRevision) {
       rebuiltWindow = null;
     }
     // Commits come first because a session change of the same batch may retain their outcomes.
@@ -201,10 +201,10 @@ public final class ReplicatedState {
    * list if that revision is too old.
    */
   public List<ConflictWindow> findConflictWindows(long readRevision) {
-    if (readRevision >= window.getFloorRevision()) {
+    if (readRevision >= window.getLowerBoundRevision()) {
       return List.of(window);
     }
-    return rebuiltWindow != null && readRevision >= rebuiltWindow.getFloorRevision()
+    return rebuiltWindow != null && readRevision >= rebuiltWindow.getLowerBoundRevision()
         ? List.of(window, rebuiltWindow)
         : List.of();
   }
@@ -219,7 +219,7 @@ public final class ReplicatedState {
   }
 
   private void attachRebuiltWindow(ConflictWindow rebuilt) {
-    if (window.getFloorRevision() == initialRevision) {
+    if (window.getLowerBoundRevision() == initialRevision) {
       rebuiltWindow = rebuilt;
     }
   }

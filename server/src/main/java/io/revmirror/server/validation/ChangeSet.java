@@ -119,7 +119,7 @@ public record ChangeSet(
     catalogChange.writeTo(builder);
     for (IndexEntryChange change : entryChanges) {
       if (change.delta() < 0) {
-        builder.removeIndexMember(change.getTreeId(), change.indexKey(), change.key());
+        builder.removeIndexEntry(change.getTreeId(), change.indexKey(), change.key());
       }
     }
     for (RowChange change : rowChanges) {
@@ -127,7 +127,7 @@ public record ChangeSet(
     }
     for (IndexEntryChange change : entryChanges) {
       if (change.delta() > 0) {
-        builder.addIndexMember(change.getTreeId(), change.indexKey(), change.key());
+        builder.addIndexEntry(change.getTreeId(), change.indexKey(), change.key());
       }
     }
   }

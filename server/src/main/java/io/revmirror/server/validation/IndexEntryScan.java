@@ -1,7 +1,7 @@
 package io.revmirror.server.validation;
 
 import io.revmirror.engine.EngineView;
-import io.revmirror.engine.IndexMemberVisitor;
+import io.revmirror.engine.IndexEntryVisitor;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.ReadRange;
@@ -52,7 +52,7 @@ final class IndexEntryScan {
   }
 
   private void scanRange(PendingState snapshot, ReadRange read, long readRevision) {
-    IndexMemberVisitor visitor =
+    IndexEntryVisitor visitor =
         (indexKey, row) -> {
           snapshot.getMeter().chargeRowRead(row);
           RecentChange pendingChange = snapshot.getChanges().findKeyChange(row.key(), readRevision);

@@ -21,12 +21,12 @@ final class IndexEntryUpdateWindow {
   private static final int CAPACITY_BYTES = 16 << 20;
 
   private final ConflictWindow window;
-  private final Map<Integer, Long> floorRevisionsByIndexId = new ConcurrentHashMap<>();
-  private volatile long floorRevision;
+  private final Map<Integer, Long> lowerBoundRevisionsByIndexId = new ConcurrentHashMap<>();
+  private volatile long lowerBoundRevision;
 
-  IndexEntryUpdateWindow(long floorRevision) {
-    this.window = new ConflictWindow(CAPACITY_BYTES, floorRevision);
-    this.floorRevision = floorRevision;
+  IndexEntryUpdateWindow(long lowerBoundRevision) {
+    this.window = new ConflictWindow(CAPACITY_BYTES, lowerBoundRevision);
+    this.lowerBoundRevision = lowerBoundRevision;
   }
 
   void recordCommit(ChangeSet commit) {
@@ -34,18 +34,18 @@ final class IndexEntryUpdateWindow {
       window.recordPosition(update.index(), update.position(), commit.revision());
     }
     for (int indexId : commit.entryUpdates().getIncompleteIndexIds()) {
-      floorRevisionsByIndexId.put(indexId, commit.revision());
+      lowerBoundRevisionsByIndexId.put(indexId, commit.revision());
     }
-    if (window.getFloorRevision() > floorRevision) {
-      floorRevision = window.getFloorRevision();
-      floorRevisionsByIndexId.values().removeIf(revision -> revision <= floorRevision);
+    if (window.getLowerBoundRevision() > lowerBoundRevision) {
+      lowerBoundRevision = window.getLowerBoundRevision();
+      lowerBoundRevisionsByIndexId.values().removeIf(revision -> revision <= lowerBoundRevision);
     }
   }
 
   /** Returns whether the window holds every update of the index after {@code readRevision}. */
   boolean coversRevision(int indexId, long readRevision) {
-    return readRevision >= floorRevisionsByIndexId.getOrDefault(indexId, 0L)
-        && readRevision >= floorRevision;
+    return readRevision >= lowerBoundRevisionsByIndexId.getOrDefault(indexId, 0L)
+        && readRevision >= lowerBoundRevision;
   }
 
   WindowSnapshot createSnapshot(long readRevision) {

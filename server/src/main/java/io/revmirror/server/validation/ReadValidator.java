@@ -269,7 +269,7 @@ public final class ReadValidator {
     IndexDefinition index = pending.requireReadyIndex(indexId);
     ConflictWindow accepted = pending.getEntryWindow();
     long coveredRevision = Math.max(readRevision, pending.getPublishedRevision());
-    if (coveredRevision < accepted.getFloorRevision()) {
+    if (coveredRevision < accepted.getLowerBoundRevision()) {
       throw createTooOldFailure(readRevision);
     }
     RecentChange newest = accepted.findEntryChange(index, positions, coveredRevision, onComparison);

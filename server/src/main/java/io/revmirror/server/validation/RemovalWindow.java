@@ -23,12 +23,12 @@ final class RemovalWindow {
   private int byteCount;
 
   /** The window holds the removals of all later revisions. */
-  private long floorRevision = Long.MAX_VALUE;
+  private long lowerBoundRevision = Long.MAX_VALUE;
 
   void recordCommit(ChangeSet commit) {
     long revision = commit.revision();
     for (RowChange change : commit.rowChanges()) {
-      if (revision <= floorRevision) {
+      if (revision <= lowerBoundRevision) {
         return;
       }
       if (change.deletesRow()) {
@@ -36,7 +36,7 @@ final class RemovalWindow {
       }
     }
     for (IndexEntryChange change : commit.entryChanges()) {
-      if (revision <= floorRevision) {
+      if (revision <= lowerBoundRevision) {
         return;
       }
       if (change.delta() < 0) {
@@ -57,8 +57,8 @@ final class RemovalWindow {
         || request.readRanges().size() > MAX_RANGE_COUNT) {
       return request;
     }
-    floorRevision = Math.min(floorRevision, currentRevision);
-    if (request.readRevision() < floorRevision) {
+    lowerBoundRevision = Math.min(lowerBoundRevision, currentRevision);
+    if (request.readRevision() < lowerBoundRevision) {
       return request;
     }
     SortedReads ranges = SortedReads.of(request.readRanges(), List.of());
@@ -75,7 +75,7 @@ final class RemovalWindow {
     while (byteCount > MAX_BYTES) {
       RecentChange oldest = removals.remove();
       byteCount -= ENTRY_OVERHEAD_BYTES + oldest.position().length;
-      floorRevision = oldest.revision();
+      lowerBoundRevision = oldest.revision();
     }
   }
 }

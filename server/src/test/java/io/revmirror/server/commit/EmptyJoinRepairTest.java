@@ -183,7 +183,7 @@ class EmptyJoinRepairTest {
           new RowParser(List.of(BY_USER))
               .openNewRow(new StoredRow(key, value, revision, revision, 1));
       for (byte[] indexKey : new IndexKeyExtractor(index).extractNewKeys(row)) {
-        batch.addIndexMember(
+        batch.addIndexEntry(
             new IndexEntryChange(index, indexKey, key, 1).getTreeId(), indexKey, key);
       }
     }

@@ -277,7 +277,7 @@ class IndexUpgradeTest {
             if (index.isReady()) {
               new IndexKeyExtractor(index)
                   .extractNewKeys(parser.openNewRow(row))
-                  .forEach(indexKey -> builder.addIndexMember(index.id(), indexKey, row.key()));
+                  .forEach(indexKey -> builder.addIndexEntry(index.id(), indexKey, row.key()));
             }
           }
         });

@@ -33,7 +33,7 @@ class IndexVerifierTest {
     builder.putIndex(IndexDefinition.ofReady(1, BY_OWNER));
     builder.putRow(key, Keys.fromString("{\"owner\":\"acme\"}"), 2, 1);
     for (String owner : owners) {
-      builder.addIndexMember(1, new IndexKeyBuilder().appendString(owner).build(), key);
+      builder.addIndexEntry(1, new IndexKeyBuilder().appendString(owner).build(), key);
     }
     try (Engine engine = OffHeapEngine.createEmpty(1, 0)) {
       engine.apply(builder.endCommit().build());

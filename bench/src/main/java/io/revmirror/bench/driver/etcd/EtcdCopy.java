@@ -120,7 +120,7 @@ final class EtcdCopy implements TargetView {
   }
 
   @Override
-  public long countIndexMembers(RecordType type) {
+  public long countIndexEntries(RecordType type) {
     ByteString prefix = EtcdKeys.createIndexKey(type, "");
     return membersByIndexKey.entrySet().stream()
         .filter(entry -> entry.getKey().startsWith(prefix))

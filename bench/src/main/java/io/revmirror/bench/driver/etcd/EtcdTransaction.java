@@ -109,7 +109,7 @@ final class EtcdTransaction implements TargetTransaction {
   }
 
   @Override
-  public long countIndexMembers(RecordType type) {
+  public long countIndexEntries(RecordType type) {
     throw new UnsupportedOperationException("a Txn cannot compare all of " + type.getIndexName());
   }
 }

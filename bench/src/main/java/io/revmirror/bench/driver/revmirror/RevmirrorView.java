@@ -61,7 +61,7 @@ class RevmirrorView implements TargetView {
   }
 
   @Override
-  public long countIndexMembers(RecordType type) {
+  public long countIndexEntries(RecordType type) {
     return view.count(requireNonNull(INDEXES.get(type)));
   }
 }

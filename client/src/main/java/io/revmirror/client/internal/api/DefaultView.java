@@ -8,7 +8,7 @@ import io.revmirror.client.Row;
 import io.revmirror.client.Table;
 import io.revmirror.client.View;
 import io.revmirror.client.internal.read.RowSource;
-import io.revmirror.engine.IndexMemberVisitor;
+import io.revmirror.engine.IndexEntryVisitor;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.StoredRow;
@@ -190,7 +190,7 @@ class DefaultView implements View {
     return Optional.ofNullable(visitor.lastPosition).map(position -> createCursor(query, position));
   }
 
-  private void scanQuery(DefaultQuery<?> query, boolean keysOnly, IndexMemberVisitor visitor) {
+  private void scanQuery(DefaultQuery<?> query, boolean keysOnly, IndexEntryVisitor visitor) {
     ResolvedQuery resolved = ResolvedQuery.resolveQuery(query, getSource());
     getSource()
         .scanMembers(
@@ -202,7 +202,7 @@ class DefaultView implements View {
             visitor);
   }
 
-  private static final class PageVisitor implements IndexMemberVisitor {
+  private static final class PageVisitor implements IndexEntryVisitor {
     private final Consumer<StoredRow> action;
     private final boolean keysOnly;
     private long remainingRowCount;
@@ -222,7 +222,7 @@ class DefaultView implements View {
     }
 
     @Override
-    public boolean visitMember(byte[] indexKey, StoredRow row) {
+    public boolean visitEntry(byte[] indexKey, StoredRow row) {
       action.accept(row);
       if (--remainingRowCount == 0) {
         lastPosition = Keys.concat(indexKey, row.key());

@@ -2,13 +2,13 @@ package io.revmirror.client.internal.api;
 
 import io.revmirror.client.Row;
 import io.revmirror.client.internal.codec.CatalogSource;
-import io.revmirror.engine.IndexMemberVisitor;
+import io.revmirror.engine.IndexEntryVisitor;
 import io.revmirror.engine.model.StoredRow;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Decodes the members of a scan into a list, and allocates nothing else. */
-final class RowCollector<T> implements IndexMemberVisitor {
+final class RowCollector<T> implements IndexEntryVisitor {
   private final DefaultTable<T> table;
   private final CatalogSource indexes;
   private final ArrayList<Row<T>> rows = new ArrayList<>(0);
@@ -28,7 +28,7 @@ final class RowCollector<T> implements IndexMemberVisitor {
   }
 
   @Override
-  public boolean visitMember(byte[] indexKey, StoredRow row) {
+  public boolean visitEntry(byte[] indexKey, StoredRow row) {
     return rows.add(table.decodeRow(row, indexes));
   }
 

@@ -6,7 +6,7 @@ import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.Futures;
 import io.revmirror.client.internal.read.RowSource;
 import io.revmirror.client.internal.read.SourceView;
-import io.revmirror.engine.IndexMemberVisitor;
+import io.revmirror.engine.IndexEntryVisitor;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
@@ -156,7 +156,7 @@ final class RemoteView implements SourceView {
       boolean reverse,
       long limit,
       boolean keysOnly,
-      IndexMemberVisitor visitor) {
+      IndexEntryVisitor visitor) {
     ScanReply page =
         sendRequest(
             createPageRequest(space, range, reverse, limit, keysOnly),
@@ -250,13 +250,13 @@ final class RemoteView implements SourceView {
         viewId, space, range, reverse, (int) Math.min(limit, MAX_PAGE_ROWS), keysOnly);
   }
 
-  private boolean visitPage(ScanReply page, boolean keysOnly, IndexMemberVisitor visitor) {
+  private boolean visitPage(ScanReply page, boolean keysOnly, IndexEntryVisitor visitor) {
     for (ScannedRow member : page.rows()) {
       requireOpen();
       if (!keysOnly) {
         cacheRow(member.row());
       }
-      if (!visitor.visitMember(member.indexKey(), member.row())) {
+      if (!visitor.visitEntry(member.indexKey(), member.row())) {
         return false;
       }
     }

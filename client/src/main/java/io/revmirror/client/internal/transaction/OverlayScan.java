@@ -2,7 +2,7 @@ package io.revmirror.client.internal.transaction;
 
 import io.revmirror.client.internal.read.RowSource;
 import io.revmirror.client.internal.transaction.SpaceOverlay.IndexEntry;
-import io.revmirror.engine.IndexMemberVisitor;
+import io.revmirror.engine.IndexEntryVisitor;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.StoredRow;
@@ -25,7 +25,7 @@ final class OverlayScan {
   private final Queue<IndexEntry> addedEntries;
   private final Predicate<byte[]> isWrittenKey;
   private final RangeUnion hiddenRanges;
-  private final IndexMemberVisitor visitor;
+  private final IndexEntryVisitor visitor;
 
   /** The part of {@code range} after the last stored entry. */
   private KeyRange remainingRange;
@@ -44,7 +44,7 @@ final class OverlayScan {
       List<IndexEntry> addedEntries,
       Predicate<byte[]> isWrittenKey,
       RangeUnion hiddenRanges,
-      IndexMemberVisitor visitor) {
+      IndexEntryVisitor visitor) {
     this.range = range;
     this.reverse = reverse;
     this.addedEntries = new ArrayDeque<>(addedEntries);
@@ -68,7 +68,7 @@ final class OverlayScan {
       pageEntryCount = 0;
       base.scanMembers(space, pageRange, reverse, pageLimit, keysOnly, this::visitStoredEntry);
     }
-    addedEntries.forEach(this::visitMember);
+    addedEntries.forEach(this::visitEntry);
   }
 
   private boolean visitStoredEntry(byte[] indexKey, StoredRow row) {
@@ -82,16 +82,16 @@ final class OverlayScan {
       gapRange = remainingRange;
       while (!addedEntries.isEmpty()
           && order.compare(addedEntries.element().getPosition(), position) < 0) {
-        visitMember(addedEntries.remove());
+        visitEntry(addedEntries.remove());
       }
-      visitMember(entry);
+      visitEntry(entry);
     }
     return remainingCount > 0;
   }
 
-  private void visitMember(IndexEntry entry) {
+  private void visitEntry(IndexEntry entry) {
     if (remainingCount > 0) {
-      remainingCount = visitor.visitMember(entry.indexKey(), entry.row()) ? remainingCount - 1 : 0;
+      remainingCount = visitor.visitEntry(entry.indexKey(), entry.row()) ? remainingCount - 1 : 0;
     }
   }
 }

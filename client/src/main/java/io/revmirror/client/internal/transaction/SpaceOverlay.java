@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.read.RowSource;
-import io.revmirror.engine.IndexMemberVisitor;
+import io.revmirror.engine.IndexEntryVisitor;
 import io.revmirror.engine.extract.IndexKeyExtractor;
 import io.revmirror.engine.extract.InvalidValueException;
 import io.revmirror.engine.extract.JsonIncrement;
@@ -115,7 +115,7 @@ final class SpaceOverlay {
    * set, their rows include their other increments too.
    */
   void scanMembers(
-      KeyRange range, boolean reverse, long limit, boolean keysOnly, IndexMemberVisitor visitor) {
+      KeyRange range, boolean reverse, long limit, boolean keysOnly, IndexEntryVisitor visitor) {
     if (!keysOnly && space != Keys.ROW_SPACE && writtenRows.hasDeferredIncrement(coveredKeys)) {
       // With values, because a remote view then caches the rows that the increments read.
       mergeEntries(
@@ -132,7 +132,7 @@ final class SpaceOverlay {
   }
 
   private void mergeEntries(
-      KeyRange range, boolean reverse, long limit, boolean keysOnly, IndexMemberVisitor visitor) {
+      KeyRange range, boolean reverse, long limit, boolean keysOnly, IndexEntryVisitor visitor) {
     List<IndexEntry> addedCopies = copyAddedEntries(range, reverse, limit);
     int logSize = writtenRows.getLogSize();
     // Nested scans get their own ranges, because the visitor's writes hide no row from this one.

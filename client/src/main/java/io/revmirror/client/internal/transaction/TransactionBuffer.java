@@ -4,7 +4,7 @@ import io.revmirror.client.internal.codec.Utf8Codec;
 import io.revmirror.client.internal.commit.CommitPayload;
 import io.revmirror.client.internal.read.RowSource;
 import io.revmirror.client.internal.read.SourceView;
-import io.revmirror.engine.IndexMemberVisitor;
+import io.revmirror.engine.IndexEntryVisitor;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexSpec;
@@ -126,7 +126,7 @@ public final class TransactionBuffer implements SourceView {
       boolean reverse,
       long limit,
       boolean keysOnly,
-      IndexMemberVisitor visitor) {
+      IndexEntryVisitor visitor) {
     ScanSummary scan = new ScanSummary(range, reverse, limit);
     SourceView baseView = getBase();
     SpaceOverlay overlay = writtenRows.isEmpty() ? null : getOverlay(space, range);
@@ -351,12 +351,12 @@ public final class TransactionBuffer implements SourceView {
   }
 
   /** Notes each entry of the base view before {@code visitor}, which may modify it, receives it. */
-  private final class ObservingVisitor implements IndexMemberVisitor {
+  private final class ObservingVisitor implements IndexEntryVisitor {
     private final ScanSummary scan;
     private final boolean keysOnly;
-    private final IndexMemberVisitor visitor;
+    private final IndexEntryVisitor visitor;
 
-    ObservingVisitor(ScanSummary scan, boolean keysOnly, IndexMemberVisitor visitor) {
+    ObservingVisitor(ScanSummary scan, boolean keysOnly, IndexEntryVisitor visitor) {
       this.scan = scan;
       this.keysOnly = keysOnly;
       this.visitor = visitor;
@@ -376,10 +376,10 @@ public final class TransactionBuffer implements SourceView {
     }
 
     @Override
-    public boolean visitMember(byte[] indexKey, StoredRow row) {
+    public boolean visitEntry(byte[] indexKey, StoredRow row) {
       observeEntry(indexKey, row.key(), row.modRevision());
       try {
-        return visitor.visitMember(indexKey, row);
+        return visitor.visitEntry(indexKey, row);
       } catch (RuntimeException e) {
         scan.endAtLastEntry();
         throw e;

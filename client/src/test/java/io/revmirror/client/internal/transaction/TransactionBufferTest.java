@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.revmirror.client.internal.read.SourceView;
-import io.revmirror.engine.IndexMemberVisitor;
+import io.revmirror.engine.IndexEntryVisitor;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
@@ -36,12 +36,12 @@ class TransactionBufferTest {
         boolean reverse,
         long limit,
         boolean keysOnly,
-        IndexMemberVisitor visitor) {
+        IndexEntryVisitor visitor) {
       NavigableSet<byte[]> selected = WrittenRows.selectRange(keys, range);
       Iterator<byte[]> iterator = reverse ? selected.descendingIterator() : selected.iterator();
       for (long index = 0; index < limit && iterator.hasNext(); index++) {
         visitCount++;
-        visitor.visitMember(NO_INDEX_KEY, getRow(iterator.next()));
+        visitor.visitEntry(NO_INDEX_KEY, getRow(iterator.next()));
       }
     }
 
@@ -81,7 +81,7 @@ class TransactionBufferTest {
   void scanIsRecordedThroughTheRowAtWhichItsVisitorThrows() {
     CountingView view = new CountingView();
     view.keys.addAll(List.of(Keys.fromString("a"), Keys.fromString("b")));
-    IndexMemberVisitor visitor =
+    IndexEntryVisitor visitor =
         (_, _) -> {
           throw new ArithmeticException();
         };

@@ -69,7 +69,7 @@ final class ReadRecorder {
             Selection.ofEntry(Items.COLOR, "")));
   }
 
-  /** Counts all rows and index members, which reveals a missing or surplus one anywhere. */
+  /** Counts all rows and index entries, which reveals a missing or surplus one anywhere. */
   boolean countEverything() {
     return recordRead(
         ReadMode.DEFAULT,

@@ -18,7 +18,7 @@ public final class SkippedRow {
     /** It is not among the reviewed rows. */
     EXCLUDED,
     /**
-     * A later commit removed adjacent rows or index members, and might have removed this row too if
+     * A later commit removed adjacent rows or index entries, and might have removed this row too if
      * the selected changes had not hidden it.
      */
     POSSIBLY_REVOKED

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>A deleted row stands for every prefix of its key, and every key range around it within its
  *       table, that no row survived.
- *   <li>A removed index member stands for all entries with its first field. If the commit deletes
+ *   <li>A removed index entry stands for all entries with its first field. If the commit deletes
  *       rows and that field is an integer or an instant, which queries select by range, it stands
  *       for the whole index.
  * </ul>
@@ -93,7 +93,7 @@ final class RevocationDetector {
   }
 
   /**
-   * Returns ranges from one of which a commit must remove a row or an index member to mark the row
+   * Returns ranges from one of which a commit must remove a row or an index entry to mark the row
    * of {@code restore}, unless it follows a change of the index catalog. The leader validates only
    * indexes that serve queries.
    */
@@ -124,11 +124,11 @@ final class RevocationDetector {
         }
       }
       case DELETE_ROW -> deletedKeys.add(cursor.copyKey());
-      case REMOVE_INDEX_MEMBER -> addRemoval(cursor);
+      case REMOVE_INDEX_ENTRY -> addRemoval(cursor);
       case DELETE_ABSENT_RANGE -> hasRecordedRange = true;
       case PUT_INDEX -> putIndex(cursor.getIndexDefinition());
       case DROP_INDEX -> indexesById.remove(cursor.getIndexId());
-      case ADD_INDEX_MEMBER, DELETE_ABSENT_KEY, ETCD_DELETION -> {}
+      case ADD_INDEX_ENTRY, DELETE_ABSENT_KEY, ETCD_DELETION -> {}
     }
   }
 

@@ -2,15 +2,15 @@ package io.revmirror.engine;
 
 import io.revmirror.engine.model.StoredRow;
 
-/** Receives the members of an index scan. It may read from the view that it scans. */
+/** Receives the entries of an index scan. It may read from the view that it scans. */
 @FunctionalInterface
-public interface IndexMemberVisitor {
+public interface IndexEntryVisitor {
   /**
    * Returns whether the scan continues.
    *
-   * @param indexKey may be shared by consecutive members, so it must not be modified
+   * @param indexKey may be shared by consecutive entries, so it must not be modified
    */
-  boolean visitMember(byte[] indexKey, StoredRow row);
+  boolean visitEntry(byte[] indexKey, StoredRow row);
 
   /** What a scan calls. A visitor that builds its own objects overrides it to save the row's. */
   default boolean visitFields(
@@ -20,10 +20,10 @@ public interface IndexMemberVisitor {
       long createRevision,
       long modRevision,
       long version) {
-    return visitMember(indexKey, new StoredRow(key, value, createRevision, modRevision, version));
+    return visitEntry(indexKey, new StoredRow(key, value, createRevision, modRevision, version));
   }
 
-  /** Precedes the members of a scan that knows their number. */
+  /** Precedes the entries of a scan that knows their number. */
   default void expectMembers(int memberCount) {}
 
   /** Returns false if a scan may pass empty values. */
