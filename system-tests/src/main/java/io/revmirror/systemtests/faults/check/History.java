@@ -17,6 +17,8 @@ public final class History {
 
   private final Map<String, RowState> finalRows = new HashMap<>();
 
+  private final Map<String, Long> tailRevisionsByKey = new HashMap<>();
+
   public History(List<Event> events) {
     eventsByClass =
         events.stream()
@@ -24,6 +26,9 @@ public final class History {
                 Collectors.groupingBy(Event::getClass, LinkedHashMap::new, Collectors.toList()));
     for (Event.FinalRows part : getEvents(Event.FinalRows.class)) {
       part.rows().forEach(row -> finalRows.put(row.key(), row));
+    }
+    for (Event.Recovery recovery : getEvents(Event.Recovery.class)) {
+      recovery.firstRevisionsByKey().forEach(tailRevisionsByKey::putIfAbsent);
     }
   }
 
@@ -71,9 +76,23 @@ public final class History {
     return getEvents(Event.FinalRows.class).getFirst().revision();
   }
 
+  /**
+   * Returns the last revision of the cluster that ran when another one started at {@code
+   * firstRevision}. A later recovery ends that cluster, and skips to a later time itself.
+   */
+  long findLastRevisionBefore(long firstRevision) {
+    return getEvents(Event.Recovery.class).stream()
+        .filter(recovery -> recovery.skippedToRevision() > firstRevision)
+        .findFirst()
+        .map(Event.Recovery::lastRevision)
+        .orElseGet(this::getFinalRevision);
+  }
+
   /** Returns the revision at which an attempt took effect, or 0 if it did not. */
   long getCommitRevision(String receiptKey) {
     RowState receipt = finalRows.get(receiptKey);
-    return receipt == null ? 0 : receipt.createRevision();
+    return receipt == null
+        ? 0
+        : tailRevisionsByKey.getOrDefault(receiptKey, receipt.createRevision());
   }
 }

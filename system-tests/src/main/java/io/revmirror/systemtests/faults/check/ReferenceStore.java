@@ -2,6 +2,7 @@ package io.revmirror.systemtests.faults.check;
 
 import static java.util.Objects.requireNonNull;
 
+import io.revmirror.systemtests.faults.history.Event;
 import io.revmirror.systemtests.faults.history.Mutation;
 import io.revmirror.systemtests.faults.history.Observation;
 import io.revmirror.systemtests.faults.history.RowState;
@@ -41,6 +42,17 @@ final class ReferenceStore {
       }
     }
     return changes;
+  }
+
+  /** Gives a row of the tail of {@code recovery} a new revision, and returns the row. */
+  RowState renumberRow(RowState oldRow, Event.Recovery recovery, long revision) {
+    long createRevision =
+        recovery.isInTail(oldRow.createRevision()) ? revision : oldRow.createRevision();
+    RowState newRow =
+        new RowState(oldRow.key(), oldRow.value(), createRevision, revision, oldRow.version());
+    spaces.values().forEach(space -> space.replaceRow(oldRow, newRow, revision));
+    rows.put(oldRow.key(), newRow);
+    return newRow;
   }
 
   Observation evaluateSelection(Selection selection) {

@@ -52,7 +52,15 @@ final class ReplayChecker {
                     attempt -> history.getCommitRevision(attempt.receiptKey()),
                     TreeMap::new,
                     Collectors.toList()));
-    commits.tailMap(0L, false).forEach(this::replayCommit);
+    long replayedRevision = 0;
+    for (Event.Recovery recovery : history.getEvents(Event.Recovery.class)) {
+      commits
+          .subMap(replayedRevision, false, recovery.lastRevision(), true)
+          .forEach(this::replayCommit);
+      replayedRevision = recovery.lastRevision();
+      replayRenumbering(recovery);
+    }
+    commits.tailMap(replayedRevision, false).forEach(this::replayCommit);
     checkViewsBefore(Long.MAX_VALUE);
     checkFinalState();
     history.getEvents(Event.Notifications.class).forEach(this::checkNotifications);
@@ -113,6 +121,37 @@ final class ReplayChecker {
     }
     changes.stream().filter(row -> row.version() > 0).forEach(this::checkUniqueSerial);
     commitChecksums.put(revision, Checksums.hashCommit(changes));
+  }
+
+  /** Exactly the rows of the tail get a new revision, once, and keep their values. */
+  private void replayRenumbering(Event.Recovery recovery) {
+    List<String> expectedKeys =
+        store.getRows().values().stream()
+            .filter(row -> recovery.isInTail(row.modRevision()))
+            .map(RowState::key)
+            .sorted()
+            .toList();
+    List<String> actualKeys =
+        recovery.renumberedKeys().values().stream().flatMap(List::stream).sorted().toList();
+    verdict.addStatistic("renumbered rows", actualKeys.size());
+    verdict.recordCheck(
+        Promise.P3_SERIALIZABLE,
+        actualKeys.equals(expectedKeys),
+        "a recovery renumbered other rows than those of its tail (expected, actual)",
+        expectedKeys,
+        actualKeys);
+    recovery
+        .renumberedKeys()
+        .forEach(
+            (revision, keys) -> {
+              checkViewsBefore(revision);
+              List<RowState> changes =
+                  keys.stream()
+                      .flatMap(key -> Stream.ofNullable(store.getRows().get(key)))
+                      .map(row -> store.renumberRow(row, recovery, revision))
+                      .toList();
+              commitChecksums.put(revision, Checksums.hashCommit(changes));
+            });
   }
 
   private void checkUniqueSerial(RowState row) {

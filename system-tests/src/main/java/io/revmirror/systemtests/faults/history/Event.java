@@ -3,6 +3,8 @@ package io.revmirror.systemtests.faults.history;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,6 +114,25 @@ public sealed interface Event {
    * attempt, so a write that took effect also makes the store differ from the model.
    */
   record ForbiddenRequest(String description, boolean wasDenied) implements Event {}
+
+  /**
+   * A recovery that lost nothing, with the tail after {@code committedRevision}.
+   *
+   * @param firstRevisionsByKey the first commit of the tail that wrote each key, which a renumbered
+   *     receipt no longer shows
+   * @param renumberedKeys the keys of each commit that renumbered the tail, by its revision
+   */
+  record Recovery(
+      long committedRevision,
+      long lastRevision,
+      long skippedToRevision,
+      Map<String, Long> firstRevisionsByKey,
+      SortedMap<Long, List<String>> renumberedKeys)
+      implements Event {
+    public boolean isInTail(long revision) {
+      return revision > committedRevision && revision <= lastRevision;
+    }
+  }
 
   /** The start of a fault. */
   record FaultStart(long timeNanos) implements Event {}

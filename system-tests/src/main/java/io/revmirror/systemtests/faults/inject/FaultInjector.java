@@ -102,7 +102,7 @@ public final class FaultInjector {
     Instant start = Instant.now();
     logFault("start", type, fault);
     fault.recordEvent(new Event.FaultStart(System.nanoTime()));
-    if (type.scope == FaultType.Scope.ALL_NODES) {
+    if (type.targetsAllNodes()) {
       Progress.beginOutage();
     }
     try {
@@ -131,6 +131,10 @@ public final class FaultInjector {
       case ALL_NODES -> nodes = nodePool.acquireAll(random);
       case CLIENT -> workers = workerPool.acquireOne(random, Optional.empty());
       case ALL_CLIENTS -> workers = workerPool.acquireAll(random);
+      case ALL_PROCESSES -> {
+        nodes = nodePool.acquireAll(random);
+        workers = workerPool.acquireAll(random);
+      }
     }
     return new FaultContext(cluster, fleet, random, new ArrayList<>(nodes), workers);
   }
@@ -149,8 +153,7 @@ public final class FaultInjector {
       List<FaultType> types, int permutationCount, Random random) {
     List<FaultType> permutation = new ArrayList<>();
     for (FaultType type : types) {
-      boolean hasAllTargets =
-          type.scope == FaultType.Scope.ALL_NODES || type.scope == FaultType.Scope.ALL_CLIENTS;
+      boolean hasAllTargets = type.targetsAllNodes() || type.scope == FaultType.Scope.ALL_CLIENTS;
       permutation.addAll(Collections.nCopies(hasAllTargets ? 1 : 3, type));
     }
     List<FaultType> sequence = new ArrayList<>();

@@ -49,6 +49,7 @@ public enum FaultType {
   REPLACE_RUNNING_NODE(Scope.NODE, MembershipFaults::replaceRunningNode),
   REPLACE_DEAD_NODE(Scope.NODE, MembershipFaults::replaceDeadNode),
   FORMER_HOST_JOINS_MINORITY(Scope.ALL_NODES, ClusterFaults::joinFormerHostToMinority),
+  RECOVER_WITHOUT_NODE(Scope.ALL_PROCESSES, RecoveryFault::recoverWithoutNode),
   BACK_UP_AND_RESTORE(Scope.NONE, BackupRecorder::backUpAndRestore),
   SEND_FORBIDDEN_REQUESTS(Scope.NONE, ForbiddenRequests::sendRequests);
 
@@ -58,7 +59,8 @@ public enum FaultType {
     NODE,
     ALL_NODES,
     CLIENT,
-    ALL_CLIENTS
+    ALL_CLIENTS,
+    ALL_PROCESSES
   }
 
   /** The steps of a fault. */
@@ -90,6 +92,10 @@ public enum FaultType {
   }
 
   boolean targetsNodes() {
-    return scope == Scope.NODE || scope == Scope.ALL_NODES;
+    return scope == Scope.NODE || targetsAllNodes();
+  }
+
+  boolean targetsAllNodes() {
+    return scope == Scope.ALL_NODES || scope == Scope.ALL_PROCESSES;
   }
 }

@@ -61,7 +61,7 @@ final class MembershipFaults {
     completeReplacement(fault, newNode);
   }
 
-  private static void completeReplacement(FaultContext fault, ServerProcess newNode) {
+  static void completeReplacement(FaultContext fault, ServerProcess newNode) {
     fault.cluster().completeReplacement(fault.getNode(), newNode);
     fault.nodes().set(0, newNode);
   }
