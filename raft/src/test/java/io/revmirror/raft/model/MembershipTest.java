@@ -59,6 +59,7 @@ class MembershipTest {
             .withIdentityNames(Map.of(1, "node-1"))
             .withUpgraded(false);
     assertThat(previous.encode()[0]).isEqualTo((byte) 5);
+    assertThat(previous.withoutMember(4).encode()[0]).isEqualTo((byte) 5);
     assertThat(Membership.decode(previous.encode())).isEqualTo(previous);
   }
 

@@ -21,6 +21,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -31,13 +33,7 @@ class ConnectionViewsTest {
   @ValueSource(booleans = {false, true})
   void closingAViewWaitsForItsRunningScanAndRefusesTheQueuedOne(boolean closesConnection) {
     try (Engine engine = OffHeapEngine.createEmpty(1, 0)) {
-      ChangeBatchBuilder builder = new ChangeBatchBuilder(1, 0).beginCommit(TransactionId.NONE);
-      for (int index = 0; index < ROW_COUNT; index++) {
-        builder.putRow(Keys.fromString("k" + index), new byte[0], 2, 1);
-      }
-      engine.apply(builder.endCommit().build());
-      engine.publish();
-      EngineView view = engine.openView();
+      EngineView view = openViewOfNewRows(engine);
       ManualRuntime loop = new ManualRuntime();
       ManualRuntime worker = new ManualRuntime();
       ConnectionViews views =
@@ -66,5 +62,41 @@ class ConnectionViewsTest {
               second -> assertThat(((Failure) second).code()).isEqualTo(ErrorCode.CLOSED));
       assertThatThrownBy(() -> view.getRow(Keys.fromString("k0"))).hasMessageContaining("closed");
     }
+  }
+
+  @Test
+  void runningScanSendsNoRowsAfterItsClientHasLostAccess() {
+    try (Engine engine = OffHeapEngine.createEmpty(1, 0)) {
+      ManualRuntime loop = new ManualRuntime();
+      ManualRuntime worker = new ManualRuntime();
+      AtomicReference<Failure> refusal = new AtomicReference<>();
+      ConnectionViews views =
+          new ConnectionViews(
+              () -> CompletableFuture.completedFuture(openViewOfNewRows(engine)),
+              worker,
+              new TestConnection(loop),
+              () -> true,
+              refusal::get);
+      List<Message> replies = new ArrayList<>();
+      views.handleRequest(
+          new ScanRequest(1, Keys.ROW_SPACE, KeyRange.ALL, false, ROW_COUNT, false), replies::add);
+
+      refusal.set(new Failure(ErrorCode.NOT_READY, "may lack a revocation"));
+      worker.advanceTime(Duration.ZERO);
+      loop.advanceTime(Duration.ZERO);
+      views.closeAllViews();
+
+      assertThat(replies).containsExactly(refusal.get());
+    }
+  }
+
+  private static EngineView openViewOfNewRows(Engine engine) {
+    ChangeBatchBuilder builder = new ChangeBatchBuilder(1, 0).beginCommit(TransactionId.NONE);
+    for (int index = 0; index < ROW_COUNT; index++) {
+      builder.putRow(Keys.fromString("k" + index), new byte[0], 2, 1);
+    }
+    engine.apply(builder.endCommit().build());
+    engine.publish();
+    return engine.openView();
   }
 }

@@ -1,5 +1,6 @@
 package io.revmirror.server.storage;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,6 +23,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import io.revmirror.protocol.Failure;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.snapshot.ChunkReply;
+import io.revmirror.protocol.snapshot.ChunkRequest;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -143,6 +149,24 @@ class SnapshotTransferTest extends StorageTestBase {
         .getSnapshotService()
         .handleRequest(connection, 3, new AttachmentRequest(REVISION, 0), () -> null);
     assertLastFailure(connection, ErrorCode.PERMISSION_DENIED);
+  }
+
+  @Test
+  void queuedChunkIsNotSentAfterItsRequesterHasLostAccess() {
+    TestConnection connection = leader.createConnection();
+    AtomicReference<Failure> refusal = new AtomicReference<>();
+    for (int chunkIndex = 0; chunkIndex < 3; chunkIndex++) {
+      ChunkRequest request = new ChunkRequest(REVISION, chunkIndex, 0, true, 0, false);
+      leader.storage.getSnapshotService().handleRequest(connection, 1, request, refusal::get);
+    }
+    List<Message> replies = connection.getSentMessages();
+    scheduler.runUntil(() -> !replies.isEmpty(), SECONDS.toNanos(5));
+    assertThat(replies).singleElement().isInstanceOf(ChunkReply.class);
+
+    refusal.set(new Failure(ErrorCode.NOT_READY, "may lack a revocation"));
+    scheduler.runForMillis(5000);
+
+    assertThat(replies.subList(1, replies.size())).containsExactly(refusal.get(), refusal.get());
   }
 
   private CompletableFuture<Engine> startDownload() {

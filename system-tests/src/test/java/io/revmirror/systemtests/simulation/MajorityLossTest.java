@@ -59,6 +59,23 @@ class MajorityLossTest {
     assertThat(runTask(this::incrementCount)).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2000, 2000", "4000, 10"})
+  void putIsNotQueuedAtALeaderThatIsPausedWithTheMajority(long delayMillis, long maxWaitMillis) {
+    List<Integer> pausedIds = new ArrayList<>(fleet.getFollowerIds().subList(0, 2));
+    pausedIds.add(getLeaderId());
+    pausedIds.forEach(nodeId -> pauseNode(nodeId, delayMillis + maxWaitMillis + 100));
+    fleet.scheduler.runForMillis(delayMillis);
+
+    CompletableFuture<?> put = startTask(() -> client.put(ROWS, "count", "100"));
+    fleet.scheduler.runForMillis(maxWaitMillis);
+
+    assertThat(put).isCompletedExceptionally();
+    assertThat(((RevmirrorException) put.exceptionNow()).getCode()).isEqualTo(ErrorCode.NO_QUORUM);
+    fleet.scheduler.runFor(SECONDS.toNanos(5));
+    assertThat(runTask(this::incrementCount)).isEqualTo(1);
+  }
+
   @Test
   void readWaitsForTheMajority() {
     fleet.getFollowerIds().subList(0, 3).forEach(nodeId -> pauseNode(nodeId, 5000));

@@ -86,6 +86,7 @@ public final class ClusterConnections {
   private long acceptedTerm;
   private int acceptedLeaderId;
   private @Nullable RpcConnection leader;
+  private boolean isLeaderConfirmed;
 
   /** Counted in ticks, so that a pause of this process is not taken for a loss of quorum. */
   private long leaderlessTicks;
@@ -378,7 +379,12 @@ public final class ClusterConnections {
       onLinkChanged();
     }
     publishProblem();
-    streamLinks().toList().forEach(link -> link.checkLiveness(clusterId));
+    boolean isDisputed =
+        connectedLinks.stream().anyMatch(link -> link.getTopology().leaderId() == 0);
+    streamLinks().toList().forEach(link -> link.checkLiveness(clusterId, isDisputed));
+    if (isLeaderConfirmed != connectedLinks.stream().anyMatch(NodeLink::confirmsLeader)) {
+      onLinkChanged();
+    }
     streamLinks().forEach(NodeLink::dialIfDue);
     if (++tickCount % KEEPALIVE_INTERVAL_TICKS == 0) {
       // A node that lost power has left a half-open connection, which only a write reveals.
@@ -426,7 +432,8 @@ public final class ClusterConnections {
       discoverMembers(topology);
     }
     connectedLinks = streamConnectedLinks().toList();
-    leader = topology == null ? null : findLeader(topology);
+    isLeaderConfirmed = connectedLinks.stream().anyMatch(NodeLink::confirmsLeader);
+    leader = topology != null && isLeaderConfirmed ? findLeader(topology) : null;
     if (leader != null) {
       leaderlessTicks = 0;
       memberEndpoints = leader.getTopology().members().stream().map(Member::endpoint).toList();

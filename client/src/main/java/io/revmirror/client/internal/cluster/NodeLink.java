@@ -54,6 +54,12 @@ public final class NodeLink implements RpcListener {
   /** How long this link may lack a topology that another connection has delivered. */
   private static final long MAX_TOPOLOGY_LAG_NANOS = MILLISECONDS.toNanos(250);
 
+  /** Longer than most failovers, which thus cause no heartbeat. */
+  private static final long DISPUTE_HEARTBEAT_TICKS =
+      MILLISECONDS.toNanos(500) / ClientContext.TICK_NANOS;
+
+  private static final long DISPUTE_TIMEOUT_TICKS = 2 * DISPUTE_HEARTBEAT_TICKS;
+
   /** How long a replaced connection stays open for its views and outstanding calls. */
   private static final long DRAIN_NANOS = MINUTES.toNanos(60);
 
@@ -85,6 +91,10 @@ public final class NodeLink implements RpcListener {
 
   private RecentLatencies roundTrips = new RecentLatencies(ROUND_TRIP_COUNT);
   private boolean isSlow;
+
+  /** For how long the node has named a leader and sent nothing, while another node names none. */
+  private long disputedTicks;
+
   private int nodeId;
   private boolean wasAdvertised;
   private boolean isDialing;
@@ -276,8 +286,9 @@ public final class NodeLink implements RpcListener {
    * Counts one tick, and sends a heartbeat on an idle connection. Any reply shows that it works.
    *
    * @param expectedClusterId null while the client is not bound
+   * @param isLeaderDisputed whether any connected node reports that it has no leader
    */
-  void checkLiveness(@Nullable UUID expectedClusterId) {
+  void checkLiveness(@Nullable UUID expectedClusterId, boolean isLeaderDisputed) {
     if (receiveTimer == null) {
       return;
     }
@@ -286,12 +297,23 @@ public final class NodeLink implements RpcListener {
             || topology.members().stream()
                 .anyMatch(member -> member.endpoint().equals(endpoint) && member.id() != nodeId);
     receiveTimer.countTick();
-    if (receiveTimer.isHeartbeatDue()) {
+    disputedTicks =
+        isLeaderDisputed && topology.leaderId() != 0 && receiveTimer.isIdle() ? disputedTicks + 1 : 0;
+    if (receiveTimer.isHeartbeatDue() || disputedTicks == DISPUTE_HEARTBEAT_TICKS) {
       var _ = getConnection().call(new DelayProbe(), HANDSHAKE_TIMEOUT_NANOS);
     }
     if (hasResumed()) {
       markResponsive();
     }
+  }
+
+  /**
+   * Returns whether the node names a leader, unless it has left the heartbeat unanswered that
+   * followed another node's report of none. A paused node never withdraws its report.
+   */
+  boolean confirmsLeader() {
+    return topology.leaderId() != 0
+        && (disputedTicks < DISPUTE_TIMEOUT_TICKS || receiveTimer == null || !receiveTimer.isIdle());
   }
 
   /** Returns whether the link is down only until the next {@link #checkLiveness}. */
@@ -389,6 +411,7 @@ public final class NodeLink implements RpcListener {
 
   private void setTopology(Topology reported) {
     topology = reported;
+    disputedTicks = 0;
     topologyDeadlineNanos = OptionalLong.empty();
   }
 

@@ -35,6 +35,11 @@ public final class ReceiveTimer {
     return idleTicks >= TIMEOUT_TICKS && !hasNewInput();
   }
 
+  /** Returns whether nothing has arrived since before the last tick. */
+  boolean isIdle() {
+    return idleTicks > 0 && !hasNewInput();
+  }
+
   /** Returns true for one tick of each idle period. */
   boolean isHeartbeatDue() {
     return idleTicks == HEARTBEAT_TICKS;

@@ -1,5 +1,6 @@
 package io.revmirror.client.internal.cluster;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static io.revmirror.client.internal.ScriptedCluster.CLUSTER_ID;
 import static io.revmirror.client.internal.ScriptedCluster.OTHER_CLUSTER_ID;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -79,6 +80,23 @@ class ClusterConnectionsTest {
 
     assertThat(getLeaderId()).isEqualTo(2);
     assertThat(cluster.getMessages(Hello.class)).hasSize(3);
+  }
+
+  @Test
+  void keepsADisputedLeaderOnlyWhileANodeThatNamesItAnswers() {
+    cluster.getNode(3).announceLeader(1, 0);
+    assertThat(cluster.scheduler.runUntil(() -> connections.getLeader() == null, SECONDS.toNanos(10))).isFalse();
+
+    cluster.getNode(1).makeConnectionsHalfOpen();
+    assertThat(cluster.scheduler.runUntil(() -> connections.getLeader() == null, SECONDS.toNanos(2))).isFalse();
+
+    cluster.getNode(2).announceLeader(1, 0);
+    cluster.runTwoTicks();
+    assertThat(connections.getLeader()).isNull();
+
+    cluster.getNode(2).announceLeader(1, 1);
+    cluster.runTwoTicks();
+    assertThat(getLeaderId()).isEqualTo(1);
   }
 
   @Test
