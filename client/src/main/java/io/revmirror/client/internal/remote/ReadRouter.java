@@ -168,7 +168,7 @@ final class ReadRouter {
       RevmirrorException mismatch = cluster.findHistoryMismatch();
       if (mismatch != null) {
         future.completeExceptionally(mismatch);
-      } else if (isTransaction && cluster.isQuorumLost()) {
+      } else if (isTransaction && isQuorumLost()) {
         future.completeExceptionally(cluster.createNoQuorumFailure());
       } else if (context.hasPassed(deadlineNanos)) {
         future.completeExceptionally(createTimeoutFailure());
@@ -195,13 +195,12 @@ final class ReadRouter {
       return true;
     }
 
-    /**
-     * A paused leader counts as reachable until its link has timed out. A node sends this code
-     * after 2 s, in which the others were asked too.
-     */
-    private boolean showsQuorumLoss(RpcException failure) {
-      return failure.getCode() == ErrorCode.NO_QUORUM
-          && pendingLinks.stream().noneMatch(link -> link.isReceivingMessage(HEDGE_DELAY_NANOS));
+    /** A wait as long as a failover counts too, because a leader steps down only after a delay. */
+    private boolean isQuorumLost() {
+      return cluster.isQuorumLost()
+          || (cluster.getLeader() == null
+              && context.hasPassed(startNanos + ClusterConnections.MAX_FAILOVER_NANOS)
+              && pendingLinks.stream().noneMatch(link -> link.isReceivingMessage(HEDGE_DELAY_NANOS)));
     }
 
     private RevmirrorException createTimeoutFailure() {
@@ -233,7 +232,7 @@ final class ReadRouter {
           failure -> {
             connection.push(new CloseView(viewId));
             pendingLinks.remove(link);
-            if (isNodeFailure(failure) && !(isTransaction && showsQuorumLoss(failure))) {
+            if (isNodeFailure(failure)) {
               lastFailure = failure;
               link.markSuspected();
             } else {
