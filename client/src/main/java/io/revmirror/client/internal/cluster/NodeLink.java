@@ -298,7 +298,9 @@ public final class NodeLink implements RpcListener {
                 .anyMatch(member -> member.endpoint().equals(endpoint) && member.id() != nodeId);
     receiveTimer.countTick();
     disputedTicks =
-        isLeaderDisputed && topology.leaderId() != 0 && receiveTimer.isIdle() ? disputedTicks + 1 : 0;
+        isLeaderDisputed && topology.leaderId() != 0 && receiveTimer.isIdle()
+            ? disputedTicks + 1
+            : 0;
     if (receiveTimer.isHeartbeatDue() || disputedTicks == DISPUTE_HEARTBEAT_TICKS) {
       var _ = getConnection().call(new DelayProbe(), HANDSHAKE_TIMEOUT_NANOS);
     }
@@ -313,7 +315,9 @@ public final class NodeLink implements RpcListener {
    */
   boolean confirmsLeader() {
     return topology.leaderId() != 0
-        && (disputedTicks < DISPUTE_TIMEOUT_TICKS || receiveTimer == null || !receiveTimer.isIdle());
+        && (disputedTicks < DISPUTE_TIMEOUT_TICKS
+            || receiveTimer == null
+            || !receiveTimer.isIdle());
   }
 
   /** Returns whether the link is down only until the next {@link #checkLiveness}. */

@@ -200,7 +200,8 @@ final class ReadRouter {
       return cluster.isQuorumLost()
           || (cluster.getLeader() == null
               && context.hasPassed(startNanos + ClusterConnections.MAX_FAILOVER_NANOS)
-              && pendingLinks.stream().noneMatch(link -> link.isReceivingMessage(HEDGE_DELAY_NANOS)));
+              && pendingLinks.stream()
+                  .noneMatch(link -> link.isReceivingMessage(HEDGE_DELAY_NANOS)));
     }
 
     private RevmirrorException createTimeoutFailure() {

@@ -1,8 +1,8 @@
 package io.revmirror.client.internal.cluster;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static io.revmirror.client.internal.ScriptedCluster.CLUSTER_ID;
 import static io.revmirror.client.internal.ScriptedCluster.OTHER_CLUSTER_ID;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.client.internal.ScriptedCluster;
@@ -85,10 +85,14 @@ class ClusterConnectionsTest {
   @Test
   void keepsADisputedLeaderOnlyWhileANodeThatNamesItAnswers() {
     cluster.getNode(3).announceLeader(1, 0);
-    assertThat(cluster.scheduler.runUntil(() -> connections.getLeader() == null, SECONDS.toNanos(10))).isFalse();
+    assertThat(
+            cluster.scheduler.runUntil(() -> connections.getLeader() == null, SECONDS.toNanos(10)))
+        .isFalse();
 
     cluster.getNode(1).makeConnectionsHalfOpen();
-    assertThat(cluster.scheduler.runUntil(() -> connections.getLeader() == null, SECONDS.toNanos(2))).isFalse();
+    assertThat(
+            cluster.scheduler.runUntil(() -> connections.getLeader() == null, SECONDS.toNanos(2)))
+        .isFalse();
 
     cluster.getNode(2).announceLeader(1, 0);
     cluster.runTwoTicks();
