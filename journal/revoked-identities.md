@@ -33,4 +33,24 @@ clients ignore revoked nodes: a reinstated node may be the leader. A client that
 **Limits.** A node without a majority sends checkpoints and log entries to any `node` certificate that it does not know as revoked, because a cold start needs that.
 A deposed leader may name a changed key in a conflict until it steps down.
 
-**Tests.** `IdentityRevocationTest` for nodes, `RevocationListTest` for clients, and `RevokedWriterTest` for queued commits. The check just before a chunk or a scan is sent has no test of its own.
+**Tests.** `IdentityRevocationTest` for nodes, `RevocationListTest` for clients, and `RevokedWriterTest` for queued commits.
+`SnapshotTransferTest` and `ConnectionViewsTest` cover the check just before a chunk or a scan is sent.
+
+## Trials on real nodes
+
+A model that did not write the rule tested it on three nodes with TLS, with `revoke-client` and `revoke-node` in `journal/drivers/access`. After the revocation had returned, the identity
+sent gets, scans, catalog reads, fetches, subscriptions, manifest and chunk requests; etcd ranges, watches and write transactions that only read; and requests for the status page.
+It used both an earlier connection with an open view and new ones. Before the revocation, each kind returned rows.
+
+| Fault across the revocation | Rows for later requests |
+|---|---|
+| A follower or the leader is cut off or paused; the leader is both | None |
+| A follower restarts while cut off; the leader restarts | None |
+| A mirror that shares chunks is cut off, paused, both or healthy | None |
+| The identity is that of a removed leader, which restarts with its disk and with an empty one | None from the connected nodes. A mirror and a `StoreClient` that listed it failed no call. |
+
+- Of 60 scans that the identity had sent earlier without reading, 2 to 4 replies arrived, also when the node had been killed: its sockets held them. A paused node delivered at most one of
+  30 earlier chunk requests, in 4 of 6 trials. It was probably being written when the node paused.
+- With a silent node, `identity revoke` takes 8 to 11 s, because its status queries wait for that node.
+- A guess that failed: an etcd watch might hang if its identity is reinstated before the periodic check closes the connection. The event arrived, in 5 trials in one process.
+- An idle cluster answered at once, and clients continued after a cold start and after a node had caught up from an empty disk.
