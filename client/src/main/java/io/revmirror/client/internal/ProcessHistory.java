@@ -45,7 +45,8 @@ public final class ProcessHistory {
     /** The highest revision that a node has sent to this process. */
     private volatile long seenRevision;
 
-    private boolean hasSuccessor;
+    /** The recovered cluster that the process has followed from this one. */
+    private @Nullable ClusterState successor;
 
     private ClusterState() {}
 
@@ -79,7 +80,7 @@ public final class ProcessHistory {
         }
         if (!reported.isPrefixOf(history)) {
           history = reported;
-          reported.predecessorIds().forEach(id -> continueFrom(getClusterState(id)));
+          reported.predecessorIds().forEach(id -> continueFrom(findLatestState(id)));
         } else if (revision > history.findLastCommonRevision(reported)) {
           return false;
         }
@@ -91,21 +92,29 @@ public final class ProcessHistory {
     /** Returns why {@code reported} cannot continue what the process has seen, or null. */
     public @Nullable String findConflict(ClusterHistory reported) {
       synchronized (statesById) {
-        if (hasSuccessor) {
+        if (successor != null) {
           return "this process has followed a recovery of that cluster";
         }
         if (reported.isPrefixOf(history)) {
           return null;
         }
         for (UUID predecessorId : reported.predecessorIds()) {
-          ClusterState predecessor = getClusterState(predecessorId);
-          if (!history.predecessorIds().contains(predecessorId)
-              && !predecessor.isKeptIn(reported)) {
+          ClusterState predecessor = findLatestState(predecessorId);
+          if (!predecessor.isKeptIn(reported)) {
             return predecessor.describeLoss(reported);
           }
         }
         return isKeptIn(reported) ? null : describeLoss(reported);
       }
+    }
+
+    /** One cluster can be recovered twice, so the result may be no predecessor of this one. */
+    private ClusterState findLatestState(UUID predecessorId) {
+      ClusterState state = getClusterState(predecessorId);
+      while (state.successor != null) {
+        state = state.successor;
+      }
+      return state;
     }
 
     private boolean isKeptIn(ClusterHistory reported) {
@@ -125,8 +134,8 @@ public final class ProcessHistory {
     }
 
     private void continueFrom(ClusterState predecessor) {
-      if (!predecessor.hasSuccessor) {
-        predecessor.hasSuccessor = true;
+      if (!equals(predecessor)) {
+        predecessor.successor = this;
         seenRevision = Math.max(seenRevision, predecessor.seenRevision);
         raiseMinReadRevision(predecessor.seenRevision);
         // A mirror of the predecessor may still hold a read permit.

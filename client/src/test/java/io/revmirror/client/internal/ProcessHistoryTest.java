@@ -13,6 +13,7 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ProcessHistoryTest {
   private static final UUID FIRST_ID = new UUID(0, 1);
@@ -92,6 +93,20 @@ class ProcessHistoryTest {
         .isEqualTo(isKept);
   }
 
+  /** Both clusters were recovered from the first, which has no commit that either lacks. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void secondSuccessorOfAClusterMustHaveTheSeenCommitsOfTheFirst(boolean hasSeenCommit) {
+    assertThat(first.tryRecordRevision(FIRST_EPOCH, 3)).isTrue();
+    ClusterHistory secondHistory = createSuccessor(FIRST_EPOCH);
+    assertThat(second.tryRecordRevision(secondHistory, hasSeenCommit ? 1001 : 0)).isTrue();
+    ClusterState third = process.getClusterState(new UUID(0, 3));
+    ClusterHistory thirdHistory = createSuccessor(FIRST_EPOCH, 2000);
+
+    assertThat(third.tryRecordRevision(thirdHistory, 2000)).isEqualTo(!hasSeenCommit);
+    assertThat(second.tryRecordRevision(secondHistory, 1002)).isEqualTo(hasSeenCommit);
+  }
+
   @Test
   void idleProcessOutlastsTheRetainedEpochsOnlyIfItIsConnected() {
     assertThat(first.tryRecordRevision(FIRST_EPOCH, 2)).isTrue();
@@ -109,7 +124,11 @@ class ProcessHistoryTest {
   }
 
   private static ClusterHistory createSuccessor(ClusterHistory kept) {
+    return createSuccessor(kept, 1000);
+  }
+
+  private static ClusterHistory createSuccessor(ClusterHistory kept, long firstRevision) {
     return kept.createSuccessor(
-        FIRST_ID, new SkippedRange(5, 1000, new SkippedRange.Tail(3, 0, 0, false)));
+        FIRST_ID, new SkippedRange(5, firstRevision, new SkippedRange.Tail(3, 0, 0, false)));
   }
 }
