@@ -51,6 +51,7 @@ class EtcdRecoveryTest extends ThreeNodeFixture {
     WatchResponse response = watch.readResponse();
     assertThat(response.getCanceled()).isTrue();
     assertThat(response.getCompactRevision())
+        .isStrictlyBetween(revision + 2, etcd.putRow("key", "new"))
         .isEqualTo(
             cluster
                 .getStore()

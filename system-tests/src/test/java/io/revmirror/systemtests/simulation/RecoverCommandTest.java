@@ -12,6 +12,7 @@ import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.admin.RecoveryOptions;
 import io.revmirror.client.admin.RecoveryReport;
 import io.revmirror.client.internal.admin.DefaultAdminClient;
+import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.engine.disk.SimulatedDisk;
 import io.revmirror.protocol.admin.NodeStatus;
 import io.revmirror.protocol.admin.RecoverRequest;
@@ -382,6 +383,50 @@ class RecoverCommandTest extends RecoveryFixture {
 
     assertThat(getStatus(1).clusterId()).isNotEqualTo(firstClusterId);
     assertThat(List.of(2, 3, 4, 5)).allMatch(id -> fleet.getNode(id).isReady());
+  }
+
+  /** The clone has held more elections, so Raft's order of logs prefers its disk. */
+  @Test
+  void diskOfAnExactCloneIsNotTheSource() throws IOException {
+    nodeIds.forEach(id -> fleet.getNodeMachine(id).losePower());
+    List<SimulatedDisk.Image> originals =
+        nodeIds.stream().map(id -> fleet.getNodeMachine(id).getDisk().copyImage()).toList();
+    startNodes(nodeIds);
+    for (int nodeId : nodeIds) {
+      waitForResult(admin.transferLeadership(nodeId, TIMEOUT));
+    }
+    putValuesInNewProcess("clone", 10);
+    nodeIds.forEach(id -> fleet.getNodeMachine(id).losePower());
+    REMAINING_IDS.forEach(
+        id -> fleet.getNodeMachine(id).getDisk().restoreImage(originals.get(id - 1)));
+    SimulatedDisk.Image clone = fleet.getNodeMachine(5).getDisk().copyImage();
+    fleet.getNodeMachine(5).getDisk().restoreImage(originals.getLast());
+    startNodes(nodeIds);
+    putValuesInNewProcess("saved", 5);
+    nodeIds.forEach(id -> fleet.getNodeMachine(id).killProcess());
+    wipeDisk(5);
+    fleet.getNodeMachine(5).getDisk().restoreImage(clone);
+    rebootOnly(List.of(1, 2, 3, 5));
+
+    RecoveryPlan preview =
+        waitForResult(admin.previewRecovery(RecoveryOptions.ofAbsentIds(List.of(4)))).plan();
+
+    // A limit: docs/consensus.md, Assumptions.
+    ExpectedFailure.assertFails("5", () -> assertThat(preview.sourceId()).isNotEqualTo(5));
+    assertThat(preview.hasIntactMajority()).isFalse();
+    assertThat(preview.retiredIds()).containsExactly(1, 2, 3);
+    fleet.getNodeMachine(5).losePower();
+    assertRecovered(recoverWithout(List.of(4, 5)).plan().clusterId(), List.of(1, 2, 3));
+  }
+
+  private void putValuesInNewProcess(String value, int commitCount) {
+    Machine machine = new Machine(value, fleet.scheduler, fleet.network);
+    StoreClient client =
+        runTask(
+            () -> fleet.configureBuilder(StoreClient.builder(), machine.startProcess()).connect());
+    IntStream.range(0, commitCount).forEach(_ -> putValue(client, value));
+    waitForResult(admin.compact(TIMEOUT));
+    machine.killProcess();
   }
 
   /** Node 5 has a checkpoint with lost commits, or the longer log of a lost recovery. */

@@ -9,12 +9,12 @@ import io.revmirror.client.Client;
 import io.revmirror.client.Mirror;
 import io.revmirror.client.OutcomeUnknownException;
 import io.revmirror.client.RevisionFloor;
-import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.TransactionOptions;
 import io.revmirror.client.View;
 import io.revmirror.client.admin.RecoveryOptions;
 import io.revmirror.engine.disk.SimulatedDisk;
+import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.stream.Subscribe;
@@ -115,9 +115,9 @@ class RecoveredRevisionTest extends RecoveryFixture {
     fleet.runInterval(3);
 
     for (Client refused : List.of(mirror, client)) {
-      assertLost(lostRevision, () -> refused.read(view -> view.get(ROWS, "key")));
-      assertLost(lostRevision, () -> refused.put(ROWS, "key", "refused"));
-      assertLost(lostRevision, () -> refused.waitForPropagation(lostRevision));
+      assertProcessRefused(lostRevision, () -> refused.read(view -> view.get(ROWS, "key")));
+      assertProcessRefused(lostRevision, () -> refused.put(ROWS, "key", "refused"));
+      assertProcessRefused(lostRevision, () -> refused.waitForPropagation(lostRevision));
     }
   }
 
@@ -127,8 +127,8 @@ class RecoveredRevisionTest extends RecoveryFixture {
     recoverFromOldDisk();
     fleet.runInterval(3);
 
-    assertLost(lostRevision, () -> mirror.readFresh(View::getRevision));
-    assertLost(lostRevision, () -> mirror.put(ROWS, "key", "refused"));
+    assertProcessRefused(lostRevision, () -> mirror.readFresh(View::getRevision));
+    assertProcessRefused(lostRevision, () -> mirror.put(ROWS, "key", "refused"));
     // The refused process must not block the barriers of others.
     StoreClient client = connectClient();
     long newRevision = putValue(client, "new");
@@ -164,7 +164,7 @@ class RecoveredRevisionTest extends RecoveryFixture {
     for (Client client : List.of(connectClient(), restarted)) {
       // In the second round, the process has read a later revision.
       for (int round = 0; round < 2; round++) {
-        assertLost(lostRevision, () -> client.waitForPropagation(lostRevision));
+        assertRefused(ErrorCode.FUTURE_REVISION, describeLoss(lostRevision), () -> client.waitForPropagation(lostRevision));
         assertLost(lostRevision, () -> client.readAtLeast(lostRevision, View::getRevision));
         assertLost(lostRevision, () -> client.transact(options, body -> body.get(ROWS, "key")));
         assertLost(
@@ -306,9 +306,11 @@ class RecoveredRevisionTest extends RecoveryFixture {
   }
 
   private void assertLost(long revision, ThrowingCallable operation) {
-    assertThat(runTask(() -> catchThrowable(operation)))
-        .isInstanceOf(RevmirrorException.class)
-        .hasMessageContaining("revision " + revision);
+    assertRefused(ErrorCode.HISTORY_MISMATCH, describeLoss(revision), operation);
+  }
+
+  private static String describeLoss(long revision) {
+    return "a recovery has lost the commit of revision " + revision;
   }
 
   private long putThroughNewClient(String value) {

@@ -75,9 +75,8 @@ class RecoveredTailTest extends RecoveryFixture {
     recoverWithout(List.of());
 
     for (Client refused : List.of(revoker, mirror)) {
-      String message = "revision " + lostRevision;
-      assertRefused(message, () -> refused.read(view -> view.get(ROWS, "key")));
-      assertRefused(message, () -> refused.put(ROWS, "key", "refused"));
+      assertProcessRefused(lostRevision, () -> refused.read(view -> view.get(ROWS, "key")));
+      assertProcessRefused(lostRevision, () -> refused.put(ROWS, "key", "refused"));
     }
     assertContinues(writer);
   }
@@ -148,7 +147,7 @@ class RecoveredTailTest extends RecoveryFixture {
     startNodes(List.of(leaderId, followerIds.getFirst()));
     recoverWithout(List.of(followerIds.getLast()));
 
-    assertRefused("revision " + lostRevision, () -> revoker.read(View::getRevision));
+    assertProcessRefused(lostRevision, () -> revoker.read(View::getRevision));
     Throwable refusal =
         runTask(() -> catchThrowable(() -> writer.waitForPropagation(lostRevision)));
     // A known issue: journal/recover.md.

@@ -13,6 +13,7 @@ import io.revmirror.client.admin.RecoveryOptions;
 import io.revmirror.client.admin.RecoveryReport;
 import io.revmirror.client.internal.admin.DefaultAdminClient;
 import io.revmirror.testkit.ApplicationThread;
+import io.revmirror.protocol.ErrorCode;
 import io.revmirror.testkit.Machine;
 import io.revmirror.testkit.SimulatedProcess;
 import java.io.IOException;
@@ -98,6 +99,22 @@ abstract class RecoveryFixture {
     assertThat(runTask(() -> catchThrowable(operation)))
         .isInstanceOf(RevmirrorException.class)
         .hasMessageContaining(message);
+  }
+
+  /** Asserts the refusal of a process that has seen the lost commit of {@code revision}. */
+  void assertProcessRefused(long revision, ThrowingCallable operation) {
+    assertRefused(
+        ErrorCode.HISTORY_MISMATCH,
+        "the store lacks the commit of revision " + revision + ", which this process has seen",
+        operation);
+  }
+
+  void assertRefused(ErrorCode expectedCode, String message, ThrowingCallable operation) {
+    assertThat(runTask(() -> catchThrowable(operation)))
+        .hasMessageContaining(message)
+        .isInstanceOfSatisfying(
+            RevmirrorException.class,
+            failure -> assertThat(failure.getCode()).isEqualTo(expectedCode));
   }
 
   <T> T runTask(Supplier<T> task) {
