@@ -461,6 +461,22 @@ class RecoverCommandTest extends RecoveryFixture {
     startNodes(startedIds);
   }
 
+  @Test
+  void newCommandWaitsForStartingNodesBesideAnAbsentOne() throws IOException {
+    rebootOnly(REMAINING_IDS);
+    recoverWithout(ABSENT_IDS);
+    rebootOnly(List.of(1, 5));
+    var readiness =
+        new DefaultAdminClient(fleet.getEndpoints(), process).waitUntilReady(TIMEOUT);
+    fleet.runInterval(3);
+    assertThat(readiness).isNotDone();
+
+    fleet.getNodeMachine(5).losePower();
+    startNodes(List.of(2, 3, 4));
+
+    assertThat(waitForResult(readiness).getReachableNodes()).hasSize(REMAINING_IDS.size());
+  }
+
   private void rebootWithOutdatedNode() throws IOException {
     waitForResult(admin.transferLeadership(2, TIMEOUT));
     fleet.getNodeMachine(4).losePower();

@@ -101,7 +101,12 @@ final class StatusQuery {
     List<UUID> reportedIds = selector.listClusterIds(answers);
     selector.selectCluster(answers).ifPresent(id -> selectedId = id);
     if (selectedId == null && reportedIds.size() > 1) {
-      throw Failures.fromCode(ErrorCode.CLUSTER_MISMATCH, selector.describeAmbiguity(answers));
+      // The endpoints that have not answered may be starting, and then give one cluster a majority.
+      throw Failures.fromCode(
+          answers.keySet().containsAll(selector.endpoints())
+              ? ErrorCode.CLUSTER_MISMATCH
+              : ErrorCode.NO_QUORUM,
+          selector.describeAmbiguity(answers));
     }
     return Optional.ofNullable(selectedId)
         .or(
