@@ -10,6 +10,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [rejoin-rule](rejoin-rule.md): A restarted node votes only if a memory-backed marker vouches for its disk, or once it has been admitted again.
 - [identity](identity.md): Disks remember their incarnations, and elections count nodes that may have become voters, which fences former hosts.
 - [recover](recover.md): `recover` continues the most current log under a new cluster id, and renumbers the rows of its unconfirmed tail once.
+- [recovery-audit](recovery-audit.md): An independent test of `recover`, epochs and copies on real processes: its finds, and what held.
 - [peer-acknowledgements](peer-acknowledgements.md): Voters announce their syncs to all followers, which saves one of a commit's five network trips.
 - [failover](failover.md): Every node warms up the leader's code at its start; the election timeout stays.
 - [slow-leader](slow-leader.md): Nodes share their round trips, and leadership moves to a clearly faster node unless the leader is merely busy.

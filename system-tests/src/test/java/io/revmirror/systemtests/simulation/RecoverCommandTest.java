@@ -466,8 +466,7 @@ class RecoverCommandTest extends RecoveryFixture {
     rebootOnly(REMAINING_IDS);
     recoverWithout(ABSENT_IDS);
     rebootOnly(List.of(1, 5));
-    var readiness =
-        new DefaultAdminClient(fleet.getEndpoints(), process).waitUntilReady(TIMEOUT);
+    var readiness = new DefaultAdminClient(fleet.getEndpoints(), process).waitUntilReady(TIMEOUT);
     fleet.runInterval(3);
     assertThat(readiness).isNotDone();
 

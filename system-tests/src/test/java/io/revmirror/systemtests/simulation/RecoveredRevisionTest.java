@@ -164,7 +164,10 @@ class RecoveredRevisionTest extends RecoveryFixture {
     for (Client client : List.of(connectClient(), restarted)) {
       // In the second round, the process has read a later revision.
       for (int round = 0; round < 2; round++) {
-        assertRefused(ErrorCode.FUTURE_REVISION, describeLoss(lostRevision), () -> client.waitForPropagation(lostRevision));
+        assertRefused(
+            ErrorCode.FUTURE_REVISION,
+            describeLoss(lostRevision),
+            () -> client.waitForPropagation(lostRevision));
         assertLost(lostRevision, () -> client.readAtLeast(lostRevision, View::getRevision));
         assertLost(lostRevision, () -> client.transact(options, body -> body.get(ROWS, "key")));
         assertLost(

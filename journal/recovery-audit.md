@@ -1,0 +1,61 @@
+# An independent test of `recover` and of one history
+
+A model that had written none of the code listed the promises of [recover](recover.md), [epochs](one-history.md) and the rules on copies, and tried to break them.
+
+## Method
+
+`journal/drivers/recovery-audit/NAME`, from a built checkout, starts real nodes. Two mirrors and a `StoreClient` record each attempt's id, each result, each read and each listener call.
+Every commit inserts a row that nothing changes later, so the final rows show exactly which commits were kept. The check requires that:
+
+- no saved commit is lost, unless the preview said so or a disk was rolled back;
+- a process fails with `HISTORY_MISMATCH` exactly if it received a lost commit, and otherwise ends with the store's rows;
+- no read goes back, and no saved commit's revision is seen for another commit;
+- a refused write takes no effect, and each sampled id resolves in agreement with the rows.
+
+A power loss is SIGKILL and the deletion of the markers, so unsynced writes survive. The simulation drops them.
+
+## Finds
+
+| Find | Cause | Today |
+|---|---|---|
+| One node on the directory of a recovered copy stopped the healthy original for good (`node-on-recovered-copy`) | A node believed any peer that named its cluster as a predecessor | The successor must have a leader, and have removed the node |
+| A process that had followed one recovery of a cluster accepted a second recovery of it, without the first one's commits | It compared the second only with the old cluster's state | It compares the last cluster that it has followed; `ProcessHistoryTest` |
+| `ready` failed at once with `CLUSTER_MISMATCH` while the nodes started beside an absent one | Commands took any two cluster ids for a final answer | As for other clients, that needs an answer from every endpoint |
+| The disk of an exact clone with more elections becomes the source, and an intact majority retires its files | Raft's order of logs assumes one history | A limit. The preview names that node and reports a loss; `RecoverCommandTest` has the expected failure. |
+| An absent node whose identity is revoked does not exit | It may not ask for the successor's status | Documented; it must stay stopped anyway |
+| A member with a disk from before the recovery never catches up (`member-on-old-disk`) | It looks like the original beside a recovered copy | Documented; it must be emptied |
+
+The first find needed a `compact`: without a checkpoint, a node without a leader does not know its predecessors, and the first attempt passed.
+
+For the clone, comparing revisions was rejected, because it catches only a shorter clone. An exact check must ask the source for its history hash at each other node's last
+known commit before any node moves. That is a new message for a case that the [assumptions](../docs/consensus.md#assumptions) exclude, and the retired files keep the commits.
+
+## What held
+
+| Driver | Runs | Faults |
+|---|---|---|
+| `recover-fuzz SEED` | 17, seeds 1 to 17 | Two power losses each on 3 or 5 nodes, with absent nodes and rolled-back or empty disks. Three concurrent commands, or a command or nodes killed during it, or one more node lost. Absent nodes return. |
+| `healthy-churn SEED` | 2, with 22 faults each | Transfers, crashes, pauses of nodes and clients, empty, copied and rolled-back disks, compactions. No `HISTORY_MISMATCH` occurred. |
+| `cache-after-loss` | 2 | A recovery with a loss, and a rollback of all disks; then a restart from a cache directory with lost commits |
+| `tools-across-recovery` | 2 | The build of a unique index of 150,000 rows in the tail, with a running `watch` and continuous backup, with and without a loss; then a restore |
+| `from-0.5.0` | 2 | Plain and vouched directories that were recovered before they had a leader on 0.6.0, with a mirror of 0.5.0 |
+| `tls-recover` | 1 | Revoked identities and roles, two added nodes, and a cold start |
+| `copy-recovered` | 2 | Copies at other endpoints beside a running or stopped original |
+| `half-damaged` | 2 | Half of 2 or 4 disks emptied; the nodes elect a leader, as `recover` assumes |
+| `retired-directory` | 1 | A second recovery from retired files |
+| `RandomRecoveryTest` | 900 seeds once, 40 in the suite | Overlapping runs with different absent nodes, killed runs and power losses, in the simulation |
+
+**Wrong alarms.** The first check took a renumbering, which is one commit of many rows, for a reused revision (seeds 1 and 2). It also expected ids to resolve after a compaction
+although their client had received the result, and compared a mirror with the store while other clients still wrote.
+
+**Wrong guesses.** A barrier right after a recovery might miss the permits of the old cluster: a new leader waits out unknown issuers. A mirror might serve a snapshot above the revision that
+its process has recorded: a copy is served only after a probe at or above its revision.
+
+## The tests that replaced those of `vouch`
+
+| Test | Was less strict | Today |
+|---|---|---|
+| `RecoveredRevisionTest`, `RecoveredTailTest` | A refusal needed only the words "revision N", which a timeout has too | The code and the sentence are checked |
+| `EtcdRecoveryTest` | It compared the compaction revision only with the node's own report | Also with the revisions that the client received |
+| `DisasterRecoveryTest` | It no longer waits for a snapshot after the skip | Rightly: only clients before 0.5.0 needed it |
+| `RowRenumbererTest` | No counterpart runs at the highest `max-commit-bytes` | Rightly: a renumbering's commits have a fixed size |
