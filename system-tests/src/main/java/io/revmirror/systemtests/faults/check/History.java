@@ -77,12 +77,13 @@ public final class History {
   }
 
   /**
-   * Returns the last revision of the cluster that ran when another one started at {@code
-   * firstRevision}. A later recovery ends that cluster, and skips to a later time itself.
+   * Returns the last revision of the cluster that ran when {@code backup} was restored. A recovery
+   * after both the backup and its restore ends that cluster, and skips to a later time itself.
    */
-  long findLastRevisionBefore(long firstRevision) {
+  long findLastRevisionBefore(Event.Backup backup) {
+    long latestRevision = Math.max(backup.revision(), backup.restoredRevision());
     return getEvents(Event.Recovery.class).stream()
-        .filter(recovery -> recovery.skippedToRevision() > firstRevision)
+        .filter(recovery -> recovery.skippedToRevision() > latestRevision)
         .findFirst()
         .map(Event.Recovery::lastRevision)
         .orElseGet(this::getFinalRevision);

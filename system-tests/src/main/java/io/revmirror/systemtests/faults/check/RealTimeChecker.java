@@ -149,7 +149,7 @@ final class RealTimeChecker {
         backup);
     verdict.recordCheck(
         Promise.COMPLETE_BACKUPS,
-        backup.restoredRevision() > history.findLastRevisionBefore(backup.restoredRevision()),
+        backup.restoredRevision() > history.findLastRevisionBefore(backup),
         "a restored cluster reuses a revision of the old one",
         backup);
   }

@@ -58,7 +58,7 @@ final class ReplayChecker {
           .subMap(replayedRevision, false, recovery.lastRevision(), true)
           .forEach(this::replayCommit);
       replayedRevision = recovery.lastRevision();
-      replayRenumbering(recovery);
+      replayRenumbering(recovery, commits);
     }
     commits.tailMap(replayedRevision, false).forEach(this::replayCommit);
     checkViewsBefore(Long.MAX_VALUE);
@@ -123,8 +123,12 @@ final class ReplayChecker {
     commitChecksums.put(revision, Checksums.hashCommit(changes));
   }
 
-  /** Exactly the rows of the tail get a new revision, once, and keep their values. */
-  private void replayRenumbering(Event.Recovery recovery) {
+  /**
+   * Exactly the rows of the tail get a new revision, once and before the next of {@code commits},
+   * and keep their values.
+   */
+  private void replayRenumbering(
+      Event.Recovery recovery, NavigableMap<Long, List<Event.Attempt>> commits) {
     List<String> expectedKeys =
         store.getRows().values().stream()
             .filter(row -> recovery.isInTail(row.modRevision()))
@@ -144,6 +148,11 @@ final class ReplayChecker {
         .renumberedKeys()
         .forEach(
             (revision, keys) -> {
+              verdict.recordCheck(
+                  Promise.P3_SERIALIZABLE,
+                  commits.subMap(recovery.lastRevision(), false, revision, true).isEmpty(),
+                  "a commit after a recovery does not follow the renumbering at this revision",
+                  revision);
               checkViewsBefore(revision);
               List<RowState> changes =
                   keys.stream()

@@ -18,6 +18,8 @@ import io.revmirror.systemtests.faults.history.RowState;
 import io.revmirror.systemtests.faults.history.Selection;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -311,6 +313,81 @@ final class HistoryTest {
   }
 
   @Test
+  void detectsRestoreThatReusesRevisionBeforeRecovery() {
+    addRecovery(10, Map.of());
+    addBackup(2, 11, ROW);
+    assertViolations();
+
+    addBackup(2, 10, ROW);
+    assertViolations(Promise.COMPLETE_BACKUPS);
+  }
+
+  @Test
+  void detectsRestoreThatReusesRevisionAfterRecovery() {
+    addRecovery(10, Map.of());
+    addBackup(60, 101, ROW);
+    assertViolations();
+
+    addBackup(60, 100, ROW);
+    assertViolations(Promise.COMPLETE_BACKUPS);
+  }
+
+  @Test
+  void detectsRestoreOfLaterBackupIntoSkippedRevisions() {
+    addRecovery(10, Map.of());
+    addBackup(60, 11, ROW);
+    assertViolations(Promise.COMPLETE_BACKUPS);
+  }
+
+  @Test
+  void detectsTailRowThatWasNotRenumbered() {
+    addCommit("tail", 10);
+    addRecovery(9, Map.of());
+    assertViolations(Promise.P3_SERIALIZABLE);
+  }
+
+  @Test
+  void detectsRenumberedRowOutsideTail() {
+    addRecovery(9, Map.of(51L, List.of(KEY)));
+    finalRows.set(0, new RowState(KEY, VALUE, 2, 51, 1));
+    assertViolations(Promise.P3_SERIALIZABLE);
+  }
+
+  @Test
+  void detectsRowThatWasRenumberedTwice() {
+    addCommit("tail", 10);
+    addRecovery(9, Map.of(51L, List.of("tail"), 52L, List.of("tail")));
+    finalRows.set(2, new RowState("tail", "", 51, 52, 1));
+    assertViolations(Promise.P3_SERIALIZABLE);
+  }
+
+  @Test
+  void detectsRenumberingThatChangedValue() {
+    addRenumberedTail();
+    assertViolations();
+
+    finalRows.set(2, new RowState("tail", "changed", 51, 51, 1));
+    assertViolations(Promise.P1_DURABLE);
+  }
+
+  @Test
+  void detectsCommitBeforeRenumbering() {
+    addRenumberedTail();
+    addCommit("after", 52);
+    assertViolations();
+
+    addCommit("before", 50);
+    assertViolations(Promise.P3_SERIALIZABLE);
+  }
+
+  @Test
+  void detectsCommitThatSharesRevisionWithRenumbering() {
+    addRenumberedTail();
+    addCommit("shared", 51);
+    assertViolations(Promise.P3_SERIALIZABLE);
+  }
+
+  @Test
   void detectsForbiddenRequestThatSucceeded() {
     events.add(new Event.ForbiddenRequest("write by a reader", false));
     assertViolations(Promise.ACCESS_CONTROL);
@@ -408,6 +485,20 @@ final class HistoryTest {
             revision,
             restoredRevision,
             List.of(Observation.ofRows(ENTRY, List.of(rows)))));
+  }
+
+  /** Adds a recovery whose tail ends at revision 10, and which skips to revision 50. */
+  private void addRecovery(long committedRevision, Map<Long, List<String>> renumberedKeys) {
+    events.add(
+        new Event.Recovery(
+            committedRevision, 10, 50, Map.of("tail", 10L), new TreeMap<>(renumberedKeys)));
+  }
+
+  /** Attempt {@code tail} commits at revision 10, and a recovery renumbers its receipt to 51. */
+  private void addRenumberedTail() {
+    addCommit("tail", 10);
+    addRecovery(9, Map.of(51L, List.of("tail")));
+    finalRows.set(2, new RowState("tail", "", 51, 51, 1));
   }
 
   private Verdict checkHistory() {
