@@ -123,8 +123,11 @@ class DisasterRecoveryTest {
     cluster.startNode(2).getService().join();
     cluster.startNode(3).getService().join();
 
-    assertThatThrownBy(admin.waitForLeader(Duration.ofSeconds(2))::join)
-        .hasMessageContaining("revmirror recover");
+    // Node 1 may have won an election just before node 3 stopped. It then reports no leader, but
+    // the advice appears only once it has resigned.
+    await()
+        .atMost(TIMEOUT)
+        .until(this::readLeaderFailure, message -> message.contains("revmirror recover"));
     admin.recover(RecoveryOptions.ofAbsentIds(List.of())).join();
     waitForSavedValue();
   }
@@ -226,6 +229,11 @@ class DisasterRecoveryTest {
     cluster.startNode(1);
     cluster.waitUntilReady();
     waitForSavedValue();
+  }
+
+  /** Asserts that the cluster has no leader for 2 s, and returns the message of that failure. */
+  private String readLeaderFailure() {
+    return assertThatThrownBy(admin.waitForLeader(Duration.ofSeconds(2))::join).actual().toString();
   }
 
   private void destroyDisks(int... nodeIds) throws IOException {
