@@ -178,11 +178,14 @@ class NonCanonicalRowTest {
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
   record Pair(String name, UUID user) {}
 
+  static final class Merged {
+    @JsonMerge public List<String> merged = new ArrayList<>(List.of("admin"));
+  }
+
   static final class Unusual {
     @JsonProperty(access = JsonProperty.Access.READ_ONLY)
     public String fixed = "admin";
 
-    @JsonMerge public List<String> merged = new ArrayList<>(List.of("admin"));
     public Principal principal;
     public Pair pair;
 
@@ -314,7 +317,7 @@ Unusual    | {'external':{},'kind':'other'} | /kind | STRING |
 Unusual    | {'wrapped':{'holder':{'user':'$UPPER'}}} | /wrapped/holder/user | STRING |
 Unusual    | {} | /fixed | STRING |
 Unusual    | {'fixed':'viewer'} | /fixed | STRING |
-Unusual    | {'merged':['viewer']} | /merged | STRING |
+Merged     | {'merged':['viewer']} | /merged | STRING |
 Unusual    | {'pair':['a','$UPPER']} | /pair/1 | STRING |
 Permit     | {'role':'root'} | /role | STRING |
 Permit     | {'role':'VIEWER'} | /level | INTEGER |
@@ -377,6 +380,29 @@ Device     | {'weight':7} | /weight | INTEGER
                   expandUuids(json),
                   IndexField.ofJson(pointer, type)))
           .isNotNull();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+"""
+{'principal':{'type':'owner'}} | /principal/type
+{'principal':{'name':'a'}} | /principal/type
+{'external':{},'kind':'other'} | /kind
+{'wrapped':{'holder':{'user':'$UPPER'}}} | /wrapped/holder/user
+{} | /fixed
+{'fixed':'viewer'} | /fixed
+{'pair':['a','$UPPER']} | /pair/1
+""")
+  void nonCanonicalRowDecodesUnderItsIndexOnceItIsEncodedAgain(String json, String pointer)
+      throws IOException {
+    for (JacksonVersion version : JacksonVersion.values()) {
+      JsonCodec<Unusual> codec = TestCodecs.createCodec(version, Unusual.class);
+      byte[] rewritten = codec.encode(codec.decode(TestCodecs.toJson(expandUuids(json))));
+      assertThat(decodeRow(codec, TestCodecs.toSingleQuoted(rewritten), pointer)).isNotNull();
     }
   }
 

@@ -14,27 +14,31 @@ class UnstoredIndexTest {
   @CsvSource(
       textBlock =
           """
-          Normalizing,     /domain,          true
-          Normalizing,     /all,             true
-          Normalizing,     /email,           false
-          Normalizing,     /unknown/domain,  false
-          Bean,            /defaults/roles,  true
-          Bean,            /admin,           false
-          ReadOnlyFlag,    /approved,        true
-          SetterOnly,      /email,           true
-          NestedWriteOnly, /logins/hash,     true
-          NestedWriteOnly, /logins/0/hash,   true
-          NestedWriteOnly, /logins/name,     false
-          Policy,          /rules/domain,    true
-          Policy,          /named/a/domain,  true
-          Policy,          /named/domain,    false
-          Policy,          /rules/type,      false
-          Flattened,       /by_domain,       true
-          Flattened,       /by_email,        false
-          ExternalTypeId,  /payload/name,    false
-          Built,           /role,            true
-          Built,           /roles,           false
-          Node,            /neighbors/name,  false
+          Normalizing,      /domain,          true
+          Normalizing,      /all,             true
+          Normalizing,      /email,           false
+          Normalizing,      /unknown/domain,  false
+          Bean,             /defaults/roles,  true
+          Bean,             /admin,           false
+          ReadOnlyFlag,     /approved,        true
+          SetterOnly,       /email,           true
+          AllowSetters,     /email,           true
+          RenamedParameter, /password_hash,   true
+          IgnoredParameter, /pin,             true
+          WriteOnly,        /hash,            true
+          NestedWriteOnly,  /logins/hash,     true
+          NestedWriteOnly,  /logins/0/hash,   true
+          NestedWriteOnly,  /logins/name,     false
+          Policy,           /rules/domain,    true
+          Policy,           /named/a/domain,  true
+          Policy,           /named/domain,    false
+          Policy,           /rules/type,      false
+          Flattened,        /by_domain,       true
+          Flattened,        /by_email,        false
+          ExternalTypeId,   /payload/name,    false
+          Built,            /role,            true
+          Built,            /roles,           false
+          Node,             /neighbors/name,  false
           """)
   void refusesOnlyAnIndexOnAnUnstoredMember(String className, String pointer, boolean isRefused)
       throws ClassNotFoundException {
