@@ -32,8 +32,13 @@ A model testing it found two more imports that exited with 0:
 
 | Input | Result | Now |
 |---|---|---|
-| `--key-field user` on `user_id,role`, `ann,admin`, `bob,user`, or on a file without a header | `bob,user` became the header, and the rows above it were skipped as titles | Refused if the lines directly above have as many cells. One line of two cells, such as `Exported,today`, is too common a title to refuse, so `user_id,role` directly above `bob,user` is still misread. |
+| `--key-field user` on `user_id,role`, `ann,admin`, `bob,user`, or on a file without a header | `bob,user` became the header, and the rows above it were skipped as titles | Refused if any skipped line fills as many columns. |
 | A second table, `id,team`, after line 20 | Saved under the first table's columns | A row whose key is the key column's name is refused without `--header-line`. |
+
+The first version of that check let one line of two cells pass, because `Exported,today` is a common title, and stopped at an empty line. So `user_id,role` directly above `bob,user`
+was still misread. The two files have the same form, so both are refused now; the price is `--header-line` for such a title above two columns.
+In a one-column file every title fills the columns. Refusing all of them would refuse every report, so an empty line ends the check there.
+A real header with an empty name, or a headerless first row with an empty cell, still has the form of a padded title.
 
 ## Repeated keys
 
@@ -80,4 +85,4 @@ backslash escapes as text, which the manual now says: the importer cannot tell t
 
 Of 117 generated variants of two samples, one with a template, none was misread. Those that differed kept the file's own text or column order, and each refusal named its line and cause.
 
-Tests, in `ImportExportTest`: `noRowIsSavedUnderATitle`, `headerLineSkipsAnyTitle`, `repeatedKeyIsRefusedAlsoAfterAResume`, `keyFieldThatIsTheWholeHeaderIsRefusedUnlessItIsQuoted`, `keyTemplateRefusesAnAmbiguousPart`.
+Tests, in `ImportExportTest`: `noRowIsSavedUnderATitle`, `skippedLineThatCouldBeTheHeaderIsRefused`, `headerLineSkipsAnyTitle`, `repeatedKeyIsRefusedAlsoAfterAResume`, `keyFieldThatIsTheWholeHeaderIsRefusedUnlessItIsQuoted`, `keyTemplateRefusesAnAmbiguousPart`.

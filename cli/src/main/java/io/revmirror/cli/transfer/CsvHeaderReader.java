@@ -108,24 +108,21 @@ final class CsvHeaderReader {
 
   /**
    * Refuses a header that could be a data row with a cell that equals the key column's name, as in
-   * a file that has no header or no such column. One label with its value is a common title.
+   * a file that has no header or no such column. Every title could be a row of a one-column file,
+   * so there only an empty line marks the end of the titles.
    */
   private void requireNoRowAbove(CsvHeader header, List<String> titles) throws IOException {
     int columnCount = header.listNamedColumns().size();
-    int rowCount = 0;
     for (String title : titles.reversed()) {
-      List<String> cells = header.splitCells(title);
-      if (cells.stream().allMatch(String::isEmpty)) {
-        break;
+      long cellCount = header.splitCells(title).stream().filter(cell -> !cell.isEmpty()).count();
+      if (cellCount == 0 && columnCount == 1) {
+        return;
       }
-      if (cells.stream().filter(cell -> !cell.isEmpty()).count() == columnCount) {
-        rowCount++;
+      if (cellCount >= columnCount) {
+        throw new IllegalArgumentException(
+            "line %1$d has %2$s, but a line above it fills as many columns, so it could be data; check the key column's name, add a header, or pass --header-line %1$d if the lines above it are titles"
+                .formatted(headerLine, describeKeyColumns()));
       }
-    }
-    if (columnCount > 1 && rowCount > (columnCount == 2 ? 1 : 0)) {
-      throw new IllegalArgumentException(
-          "line %1$d has %2$s, but the lines above it have as many cells, so it could be data; check the key column's name, add a header, or pass --header-line %1$d if those lines are titles"
-              .formatted(headerLine, describeKeyColumns()));
     }
   }
 

@@ -250,23 +250,39 @@ class ImportExportTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"Exported,today\n", "Report,Fleet\nExported,today\n,\n"})
-  void titleMayHaveALabelAndAValue(String title) throws IOException {
+  @ValueSource(
+      strings = {
+        "Fleet\nid,owner\n1,acme\n",
+        "Fleet,\n,today\nid,owner\n1,acme\n",
+        "sep=,\nid,owner\n1,acme\n",
+        "Exported,today,\nid,owner,year\n1,acme,2020\n",
+        "Fleet\n\nid\n1\n"
+      })
+  void titleWithFewerCellsThanTheHeaderIsSkipped(String content) throws IOException {
     String prefix = UUID.randomUUID() + "/";
-    importText("a.csv", title + "id,owner\n1,acme\n", "--key-field=id --prefix=" + prefix)
-        .waitForOutput();
+    importText("a.csv", content, "--key-field=id --prefix=" + prefix).waitForOutput();
     assertThat(readRows(prefix)).containsOnlyKeys("1");
   }
 
-  @Test
-  void firstRowOfTwoColumnsIsNotTakenForTheHeader() throws IOException {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "user_id,role\nbob,user\ncy,viewer\n",
+        "user_id,role\n\nbob,user\ncy,viewer\n",
+        "user_id,role,team\nbob,user,\ncy,viewer,\n",
+        "Exported,today\nuser,role\ncy,viewer\n",
+        "Report,Fleet\nExported,today\n,\nuser,role\ncy,viewer\n",
+        "user_id\nuser\ncy\n"
+      })
+  void skippedLineThatCouldBeTheHeaderIsRefused(String content) throws IOException {
     String prefix = UUID.randomUUID() + "/";
-    importText(
-            "a.csv", "user_id,role\nbob,user\ncy,viewer\n", "--key-field=user --prefix=" + prefix)
-        .waitForOutput();
-
-    Map<String, String> rows = readRows(prefix);
-    ExpectedFailure.assertFails("viewer", () -> assertThat(rows).isEmpty());
+    String options = "--key-field=user --prefix=" + prefix;
+    long headerLine = content.lines().count() - 1;
+    assertThat(importText("a.csv", content, options).waitForError())
+        .contains("it could be data", "--header-line " + headerLine);
+    assertThat(readRows(prefix)).isEmpty();
+    importText("a.csv", content, options + " --header-line=" + headerLine).waitForOutput();
+    assertThat(readRows(prefix)).hasSize(1);
   }
 
   @Test
