@@ -10,10 +10,22 @@ the job's value. Each place took an equal revision as proof of the same history:
 | After a compaction, the backup recorded a gap and went on | It stops with `HISTORY_MISMATCH` if a vouch may have intervened. |
 | A periodic snapshot was added at any saved revision | Its hash must match the saved batches. |
 
-No hash can be compared across a gap. So the catalog records the last term in which the cluster had its history, and a vouch shows in the term.
-The field comes last, where 0.4.0 ignores it.
+No hash can be compared across a gap. So 0.5.0 recorded the last term in which the cluster had its history, since a vouch shows in the term. A rollback of all disks does not.
+The catalog now records [epochs](one-history.md) instead, and both commands fail with `HISTORY_MISMATCH` if those differ.
 
-Cost: a gap directly after a vouch that lost nothing also needs a new directory. So does a gap at the first run on a catalog without a term, if
-the cluster has ever had a vouch.
+## A catalog without epochs
 
-Tests: `LostHistoryTest` and `ArchiveFilesTest.snapshotOfAnotherHistoryIsRefused`.
+A directory that 0.4.0 or 0.5.0 wrote last has only its hash. After a rollback and a compaction, `revert` deleted a deny row that had the job's revision and value, and the backup
+recorded a gap and adopted the cluster's epochs, which then seemed to cover its lost commits too.
+
+| Option | Verdict, by reasoning |
+|---|---|
+| Compare the old catalog's term | It misses a rollback. |
+| Skip every row as `UNVERIFIABLE` | It changes nothing, like a refusal, but exits with 0. |
+| Continue after a gap, and refuse only `revert` before it | `history` and `export --revision` would present lost commits as the past of the current store. |
+| Refuse where the hash cannot be checked | Chosen: `Catalog.requirePosition`, at the two places that cross a gap. |
+
+The ordinary upgrade is unaffected: the first batch or probe reply confirms the hash, and only then are the epochs recorded. They do not cover revisions before a gap that the old version recorded, so `revert` refuses those too.
+Cost: an intact store that has dropped unsaved commits before the first run of 0.6.0 needs a new directory. `history` and `export` need no cluster, and still read across an old gap.
+
+Tests: `LostHistoryTest`, `BackupWithoutEpochsTest` (its four refusals fail without the check) and `ArchiveFilesTest.snapshotOfAnotherHistoryIsRefused`.

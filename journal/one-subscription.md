@@ -28,7 +28,7 @@ It also knew nothing of epochs and successors, so a backup could not follow `rec
 The mirror's path for a batch is the same calls on the same thread; only the revision is now read through the interface.
 
 A backup stores its cluster id and `ClusterHistory`, which replace the term. So a loss is also detected across a gap, where no hash can be compared. `revert` then fails with `HISTORY_MISMATCH`,
-where it used to skip every row. A catalog of 0.5.0 has no history. Its hash is compared instead, and across a gap it is refused if a recovery skipped or may have replaced its last revision.
+where it used to skip every row. A catalog of 0.5.0 has no history. Its hash is compared instead, and across a gap it is [refused](bug-backup-of-lost-history.md).
 
 ## Cost
 

@@ -60,6 +60,17 @@ abstract class BackupFixture {
     backup = ContinuousBackup.start(cluster.getEndpoints(), null, null, backupDirectory, schedule);
   }
 
+  void assertBackupStops() throws IOException {
+    try (ContinuousBackup resumed =
+        ContinuousBackup.start(
+            cluster.getEndpoints(), null, null, backupDirectory, BackupSchedule.DEFAULT)) {
+      assertThat(resumed.getCompletion())
+          .failsWithin(TIMEOUT)
+          .withThrowableThat()
+          .withMessageContaining("HISTORY_MISMATCH");
+    }
+  }
+
   /** Commits writes of the form {@code key=value}, or {@code key} for a deletion. */
   long commitWrites(String reason, String... writes) {
     return client

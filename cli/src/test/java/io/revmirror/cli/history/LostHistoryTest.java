@@ -2,8 +2,6 @@ package io.revmirror.cli.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.revmirror.client.history.ContinuousBackup;
-import io.revmirror.client.history.model.BackupSchedule;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
@@ -62,17 +60,6 @@ class LostHistoryTest extends BackupFixture {
     commitWrites("", "other=1");
     runCommand("compact").waitForJson(0);
     assertBackupStops();
-  }
-
-  private void assertBackupStops() throws IOException {
-    try (ContinuousBackup resumed =
-        ContinuousBackup.start(
-            cluster.getEndpoints(), null, null, backupDirectory, BackupSchedule.DEFAULT)) {
-      assertThat(resumed.getCompletion())
-          .failsWithin(TIMEOUT)
-          .withThrowableThat()
-          .withMessageContaining("HISTORY_MISMATCH");
-    }
   }
 
   private void recoverAndCompact() throws IOException {

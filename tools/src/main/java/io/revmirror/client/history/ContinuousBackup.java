@@ -51,7 +51,8 @@ import org.slf4j.LoggerFactory;
  * <p>It resumes where an earlier run ended or crashed, outlasts outages of the cluster, and follows
  * a recovery that has kept its commits. If the cluster has dropped commits that it has not saved,
  * it logs an error, records a {@link HistoryGap} and continues from a new snapshot. It does the
- * same if files vanish. On a full disk it keeps expiring old files and tries again.
+ * same if files vanish. On a full disk it keeps expiring old files and tries again. It fails with
+ * {@code HISTORY_MISMATCH} if the cluster has lost a saved commit, or if that cannot be checked.
  */
 public final class ContinuousBackup implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ContinuousBackup.class);
@@ -249,6 +250,10 @@ public final class ContinuousBackup implements AutoCloseable {
     try {
       saveProgress();
       if (refusalCount >= REFUSALS_BEFORE_GAP) {
+        writer
+            .getSavedCatalog()
+            .requirePosition(
+                writer.getRevision(), "use a new directory, and keep this one to read or restore");
         continueFromSnapshot();
       }
       followStream();

@@ -115,7 +115,7 @@ public final class Revert implements AutoCloseable {
             endpoints,
             tlsConfig);
     try {
-      revert.catchUp();
+      revert.catchUp(archive.getReader().catalog());
       return revert;
     } catch (RuntimeException e) {
       revert.close();
@@ -199,13 +199,16 @@ public final class Revert implements AutoCloseable {
   /**
    * Reads the commits after the backup from the cluster, or compares rows if it has dropped them.
    */
-  private void catchUp() {
+  private void catchUp(Catalog catalog) {
     try {
       startStream();
     } catch (RejectedException e) {
       if (e.getCode() != ErrorCode.COMPACTED) {
         throw e;
       }
+      catalog.requirePosition(
+          plan.getRevision(),
+          "read the earlier values with history or export, and write back the reviewed ones");
       try (Snapshot snapshot = client.pinSnapshot()) {
         plan.compareRows(snapshot);
       }

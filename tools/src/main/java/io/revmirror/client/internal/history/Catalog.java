@@ -190,9 +190,27 @@ public record Catalog(
         .orElse(getLastRevision());
   }
 
-  /** Returns the position of the saved {@code revision}, or null without a recorded history. */
+  /**
+   * Returns the position of the saved {@code revision}, or null if no recorded history covers it.
+   * Formats 1 and 2 continued across a gap unchecked, so it covers nothing before such a gap.
+   */
   public @Nullable StreamPosition findPosition(long revision) {
-    return history == null ? null : new StreamPosition(clusterId, history, revision);
+    return history == null || findContiguousEnd(revision) < legacyRevision
+        ? null
+        : new StreamPosition(clusterId, history, revision);
+  }
+
+  /**
+   * Throws if the saved {@code revision} has no position. Call it when the cluster has dropped the
+   * next commit, whose history hash is the only other proof that the cluster continues it.
+   */
+  public void requirePosition(long revision, String remedy) {
+    if (findPosition(revision) == null) {
+      throw Failures.fromCode(
+          ErrorCode.HISTORY_MISMATCH,
+          "the backup's revision %d cannot be verified as the cluster's: a version before 0.6.0 saved it, and the cluster has dropped the commits after it; %s"
+              .formatted(revision, remedy));
+    }
   }
 
   /** Returns whether this backup is of {@code id}, or has followed its recovery. */
