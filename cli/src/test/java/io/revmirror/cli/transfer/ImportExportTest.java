@@ -374,7 +374,7 @@ class ImportExportTest {
   @Test
   void keyTemplateCombinesFields() throws IOException {
     String options = "--key-template={member}/in/{group}. --prefix=template/";
-    importText("a.csv", "Sorted by,member\nGroup,member\nops,ann\na/in/b,ann\n", options)
+    importText("a.csv", "member,\nGroup,member\nops,ann\na/in/b,ann\n", options)
         .waitForOutput();
     importText("a.jsonl", "{\"group\":7,\"member\":\"b/c\"}", options).waitForOutput();
 
