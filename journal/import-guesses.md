@@ -37,7 +37,7 @@ A model testing it found two more imports that exited with 0:
 
 The first version of that check let one line of two cells pass, because `Exported,today` is a common title, and stopped at an empty line. So `user_id,role` directly above `bob,user`
 was still misread. The two files have the same form, so both are refused now; the price is `--header-line` for such a title above two columns.
-In a one-column file every title fills the columns. Refusing all of them would refuse every report, so an empty line ends the check there.
+In a one-column file every title fills the columns. Refusing all of them would refuse every report, so an empty line ends the check there, and a `sep=` line never counts.
 A real header with an empty name, or a headerless first row with an empty cell, still has the form of a padded title.
 
 ## Repeated keys

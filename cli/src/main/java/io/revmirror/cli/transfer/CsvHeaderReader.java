@@ -118,7 +118,7 @@ final class CsvHeaderReader {
       if (cellCount == 0 && columnCount == 1) {
         return;
       }
-      if (cellCount >= columnCount) {
+      if (cellCount >= columnCount && !title.matches("sep=.")) {
         throw new IllegalArgumentException(
             "line %1$d has %2$s, but a line above it fills as many columns, so it could be data; check the key column's name, add a header, or pass --header-line %1$d if the lines above it are titles"
                 .formatted(headerLine, describeKeyColumns()));

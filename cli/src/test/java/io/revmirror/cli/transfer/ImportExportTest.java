@@ -254,7 +254,7 @@ class ImportExportTest {
       strings = {
         "Fleet\nid,owner\n1,acme\n",
         "Fleet,\n,today\nid,owner\n1,acme\n",
-        "sep=,\nid,owner\n1,acme\n",
+        "sep=;\nid\n1\n",
         "Exported,today,\nid,owner,year\n1,acme,2020\n",
         "Fleet\n\nid\n1\n"
       })
@@ -374,8 +374,7 @@ class ImportExportTest {
   @Test
   void keyTemplateCombinesFields() throws IOException {
     String options = "--key-template={member}/in/{group}. --prefix=template/";
-    importText("a.csv", "member,\nGroup,member\nops,ann\na/in/b,ann\n", options)
-        .waitForOutput();
+    importText("a.csv", "member,\nGroup,member\nops,ann\na/in/b,ann\n", options).waitForOutput();
     importText("a.jsonl", "{\"group\":7,\"member\":\"b/c\"}", options).waitForOutput();
 
     assertThat(readRows("template/"))
