@@ -150,6 +150,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [benchmark-harness](benchmark-harness.md): One harness measures both versions with default JVM options, and reports its own CPU time.
 - [baseline](baseline.md): Compare later versions with the first commit that ran end to end.
 - [etcd-comparison](etcd-comparison.md): Run etcd under the same workload and checks, with a mirror and index keys of its own.
+- [cost-of-0.6.0](cost-of-0.6.0.md): Time the fixes and the restructuring of 0.6.0 together against 0.5.0.
 - [cost-of-0.5.0](cost-of-0.5.0.md): Time the fixes of 0.5.0 together against 0.4.0.
 
 ## Bugs

@@ -89,3 +89,5 @@ Two histories can leave the same disks, so these have no fix. Each has an expect
 
 If every clock is behind an earlier recovery or restore that no remaining disk knows, the revisions of that history can be reused; `--above-revision` prevents it.
 Absent nodes that are a majority, never rebooted, and cannot reach the new cluster can still elect a leader of the old one. Only the operator can keep them stopped.
+
+The Python drivers named here are in commit 0aaf42b1: `git restore --source 0aaf42b1 journal/drivers` restores them.

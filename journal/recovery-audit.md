@@ -59,3 +59,5 @@ its process has recorded: a copy is served only after a probe at or above its re
 | `EtcdRecoveryTest` | It compared the compaction revision only with the node's own report | Also with the revisions that the client received |
 | `DisasterRecoveryTest` | It no longer waits for a snapshot after the skip | Rightly: only clients before 0.5.0 needed it |
 | `RowRenumbererTest` | No counterpart runs at the highest `max-commit-bytes` | Rightly: a renumbering's commits have a fixed size |
+
+The Python drivers named here are in commit 0aaf42b1: `git restore --source 0aaf42b1 journal/drivers` restores them.

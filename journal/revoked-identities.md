@@ -54,3 +54,5 @@ It used both an earlier connection with an open view and new ones. Before the re
 - With a silent node, `identity revoke` takes 8 to 11 s, because its status queries wait for that node.
 - A guess that failed: an etcd watch might hang if its identity is reinstated before the periodic check closes the connection. The event arrived, in 5 trials in one process.
 - An idle cluster answered at once, and clients continued after a cold start and after a node had caught up from an empty disk.
+
+The Python drivers named here are in commit 0aaf42b1: `git restore --source 0aaf42b1 journal/drivers` restores them.

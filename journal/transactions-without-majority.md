@@ -38,3 +38,5 @@ Five nodes with TLS, a `StoreClient` and a mirror, each with 50 calls of each ki
 | 1,100 open etcd calls on one connection | 76 and a further put got `too many requests`. The put was not saved, and the connection stayed usable. |
 
 **Tests.** `MajorityLossTest`, and `ClusterConnectionsTest.keepsADisputedLeaderOnlyWhileANodeThatNamesItAnswers`.
+
+The Python drivers named here are in commit 0aaf42b1: `git restore --source 0aaf42b1 journal/drivers` restores them.
