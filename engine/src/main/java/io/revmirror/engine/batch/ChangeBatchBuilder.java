@@ -3,7 +3,10 @@ package io.revmirror.engine.batch;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.PrefixCatalog;
+import io.revmirror.engine.model.PrefixEntry;
 import io.revmirror.engine.model.TransactionId;
+import java.util.List;
 
 /**
  * Encodes one {@link ChangeBatch}. Each commit is {@link #beginCommit}, its changes, then {@link
@@ -90,6 +93,10 @@ public final class ChangeBatchBuilder {
   public ChangeBatchBuilder putIndex(IndexDefinition definition) {
     definition.writeTo(beginChange(ChangeType.PUT_INDEX));
     return this;
+  }
+
+  public ChangeBatchBuilder putPrefixEntry(PrefixEntry entry) {
+    return putIndex(PrefixCatalog.encodeCarrier(List.of(entry)));
   }
 
   public ChangeBatchBuilder dropIndex(int indexId) {

@@ -6,6 +6,8 @@ import io.revmirror.engine.model.CommitOrigin;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.model.PrefixCatalog;
+import io.revmirror.engine.model.PrefixEntry;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.engine.model.TransactionId;
 import java.util.Arrays;
@@ -81,16 +83,22 @@ public final class ChangeCursor {
       case ADD_INDEX_ENTRY -> readPosition(reader.readVarInt(), reader.readVarInt());
       case REMOVE_INDEX_ENTRY -> readRemoval();
       case DELETE_ABSENT_RANGE, ETCD_DELETION -> readRangeChange();
-      case PUT_INDEX -> {
-        indexDefinition = IndexDefinition.readFrom(reader);
-        indexId = indexDefinition.id();
-      }
+      case PUT_INDEX, PUT_PREFIX_ENTRY -> readDefinition();
       case DROP_INDEX -> indexId = reader.readVarInt();
     }
     if (reader.getPosition() > commitEnd) {
       throw new MalformedDataException(type + " extends past the commit of revision " + revision);
     }
     return true;
+  }
+
+  private void readDefinition() {
+    indexDefinition = IndexDefinition.readFrom(reader);
+    indexId = indexDefinition.id();
+    type =
+        PrefixCatalog.isCarrier(indexDefinition)
+            ? ChangeType.PUT_PREFIX_ENTRY
+            : ChangeType.PUT_INDEX;
   }
 
   private void readRow() {
@@ -253,6 +261,11 @@ public final class ChangeCursor {
   /** Returns the definition of a PUT_INDEX change. */
   public IndexDefinition getIndexDefinition() {
     return Objects.requireNonNull(indexDefinition, "the current change is not PUT_INDEX");
+  }
+
+  /** Returns the entry of a PUT_PREFIX_ENTRY change. */
+  public PrefixEntry getPrefixEntry() {
+    return PrefixCatalog.decodeCarrier(getIndexDefinition()).getFirst();
   }
 
   public byte[] copyKey() {

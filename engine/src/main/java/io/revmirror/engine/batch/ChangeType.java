@@ -1,8 +1,8 @@
 package io.revmirror.engine.batch;
 
 /**
- * The kinds of change in a commit. The ordinal is the encoding. The last three also have a {@link
- * RemovalEncoding}.
+ * The kinds of change in a commit. The ordinal is the encoding. The three that record deletions
+ * without a row also have a {@link RemovalEncoding}.
  */
 public enum ChangeType {
   PUT_ROW,
@@ -18,5 +18,7 @@ public enum ChangeType {
   /** Records a delete of each key in a range that has no row. Its own key is empty. */
   DELETE_ABSENT_RANGE,
   /** Records an {@link EtcdDeletion}, which precedes the commit's own changes. */
-  ETCD_DELETION
+  ETCD_DELETION,
+  /** Adds, replaces or drops an entry of the prefix catalog. It is encoded as a PUT_INDEX. */
+  PUT_PREFIX_ENTRY
 }

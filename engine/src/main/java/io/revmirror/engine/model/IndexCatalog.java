@@ -8,16 +8,21 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The indexes that exist at one revision.
+ * The indexes and prefix entries that exist at one revision.
  *
  * @param definitions in ascending order of id
  * @param nextIndexId greater than the id of every index that ever existed
  */
-public record IndexCatalog(List<IndexDefinition> definitions, int nextIndexId) {
+public record IndexCatalog(
+    List<IndexDefinition> definitions, int nextIndexId, PrefixCatalog prefixes) {
   public static final IndexCatalog EMPTY = new IndexCatalog(List.of(), 1);
 
   public IndexCatalog {
     definitions = List.copyOf(definitions);
+  }
+
+  public IndexCatalog(List<IndexDefinition> definitions, int nextIndexId) {
+    this(definitions, nextIndexId, PrefixCatalog.EMPTY);
   }
 
   public static IndexCatalog readFrom(ByteReader reader) {
@@ -25,6 +30,7 @@ public record IndexCatalog(List<IndexDefinition> definitions, int nextIndexId) {
         reader.readList(Limits.MAX_INDEX_COUNT, IndexDefinition::readFrom), reader.readVarInt());
   }
 
+  /** Writes the indexes, without {@code prefixes}. */
   public void writeTo(ByteWriter writer) {
     writer.writeList(definitions, IndexDefinition::writeTo).writeVarInt(nextIndexId);
   }
@@ -32,15 +38,22 @@ public record IndexCatalog(List<IndexDefinition> definitions, int nextIndexId) {
   /** Reads the result of {@link #writeTreesTo}. */
   public static IndexCatalog readTreesFrom(ByteReader reader) {
     List<IndexDefinition> trees =
-        reader.readList(2 * Limits.MAX_INDEX_COUNT, IndexDefinition::readFrom);
+        reader.readList(2 * Limits.MAX_INDEX_COUNT + 1, IndexDefinition::readFrom);
     return new IndexCatalog(
         trees.stream().filter(tree -> !IndexTrees.isNullTreeId(tree.id())).toList(),
-        reader.readVarInt());
+        reader.readVarInt(),
+        !trees.isEmpty() && PrefixCatalog.isCarrier(trees.getLast())
+            ? new PrefixCatalog(PrefixCatalog.decodeCarrier(trees.getLast()))
+            : PrefixCatalog.EMPTY);
   }
 
   /** Writes the catalog of a snapshot, in which each null tree has a definition too. */
   public void writeTreesTo(ByteWriter writer) {
-    new IndexCatalog(IndexTrees.describeTrees(this), nextIndexId).writeTo(writer);
+    List<IndexDefinition> trees = new ArrayList<>(IndexTrees.describeTrees(this));
+    if (!prefixes.entries().isEmpty()) {
+      trees.add(PrefixCatalog.encodeCarrier(prefixes.entries()));
+    }
+    new IndexCatalog(trees, nextIndexId).writeTo(writer);
   }
 
   /** Returns the index that {@code id}, which may be any of {@link IndexTrees}, refers to. */
@@ -71,12 +84,18 @@ public record IndexCatalog(List<IndexDefinition> definitions, int nextIndexId) {
     List<IndexDefinition> updated = new ArrayList<>(withoutIndex(definition.id()).definitions);
     updated.add(definition);
     updated.sort(Comparator.comparingInt(IndexDefinition::id));
-    return new IndexCatalog(updated, Math.max(nextIndexId, definition.id() + 1));
+    return new IndexCatalog(updated, Math.max(nextIndexId, definition.id() + 1), prefixes);
   }
 
   public IndexCatalog withoutIndex(int indexId) {
     return new IndexCatalog(
         definitions.stream().filter(definition -> definition.id() != indexId).toList(),
-        nextIndexId);
+        nextIndexId,
+        prefixes);
+  }
+
+  /** See {@link PrefixCatalog#withEntry}. */
+  public IndexCatalog withPrefixEntry(PrefixEntry entry) {
+    return new IndexCatalog(definitions, nextIndexId, prefixes.withEntry(entry));
   }
 }

@@ -1,6 +1,8 @@
 package io.revmirror.server.commit;
 
 import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.model.IndexCatalog;
+import io.revmirror.engine.model.PrefixEntry;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
@@ -39,6 +41,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -195,6 +198,21 @@ public final class CommitPipeline {
   /** Puts {@code mark} on the next batch. The future gives a revision that the mark covers. */
   public CompletableFuture<Long> proposeMark(BatchMark mark) {
     return changeOpenBatch(() -> batcher.raiseMark(mark));
+  }
+
+  /**
+   * Commits the entry that {@code change} computes from the pending catalog, unless that changes
+   * nothing. The future gives a revision that has the entry.
+   *
+   * @param change may run several times, and throws a {@link CommitException} to refuse
+   */
+  public CompletableFuture<Long> proposePrefixEntry(Function<IndexCatalog, PrefixEntry> change) {
+    Procedure<Boolean> procedure =
+        draft -> {
+          draft.putPrefixEntry(change.apply(draft.getCatalog()));
+          return true;
+        };
+    return submitProcedure(ADMIN_CLIENT_ID, 0, procedure).thenApply(ProcedureResult::revision);
   }
 
   /** Raises {@link ReplicatedState#getCompactRevision}. The future gives the current revision. */

@@ -99,6 +99,20 @@ public final class Leadership {
     return pipeline;
   }
 
+  /**
+   * Like {@link #requirePipeline}, for a {@code feature} whose state nodes of 0.5.0 would drop. It
+   * also throws until the cluster is upgraded.
+   */
+  public CommitPipeline requireUpgradedPipeline(String feature) {
+    CommitPipeline openPipeline = requirePipeline();
+    if (!raft.getMembership().isUpgraded()) {
+      throw new CommitException(
+          ErrorCode.PRECONDITION_FAILED,
+          feature + " need every node on 0.6.0; `revmirror status` shows the state of the upgrade");
+    }
+    return openPipeline;
+  }
+
   public boolean hasPipeline() {
     return pipeline != null;
   }

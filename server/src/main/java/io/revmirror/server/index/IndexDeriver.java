@@ -59,6 +59,8 @@ public final class IndexDeriver {
 
   private final Map<IndexSpec, IndexKeyExtractor> extractorsBySpec = new LinkedHashMap<>();
 
+  private final IndexCatalog catalog;
+
   public IndexDeriver(IndexCatalog catalog) {
     this(catalog, Map.of(), List.of());
   }
@@ -67,6 +69,7 @@ public final class IndexDeriver {
       IndexCatalog catalog,
       Map<IndexSpec, IndexKeyExtractor> earlierExtractors,
       List<IndexGroup> earlierGroups) {
+    this.catalog = catalog;
     Set<byte[]> keyPrefixes = new TreeSet<>(Keys.ORDER.reversed());
     for (IndexDefinition index : catalog.definitions()) {
       if (index.state() != IndexState.FAILED) {
@@ -105,6 +108,10 @@ public final class IndexDeriver {
    */
   public IndexDeriver withCatalog(IndexCatalog catalog) {
     return new IndexDeriver(catalog, extractorsBySpec, groups);
+  }
+
+  public IndexCatalog getCatalog() {
+    return catalog;
   }
 
   /** Returns the number of indexes that cover {@code key}. */

@@ -63,7 +63,7 @@ public final class ConflictWindow {
           case ADD_INDEX_ENTRY, REMOVE_INDEX_ENTRY -> recordEntryChange(cursor, catalog);
           case PUT_INDEX -> catalog = catalog.withIndex(cursor.getIndexDefinition());
           case DROP_INDEX -> catalog = catalog.withoutIndex(cursor.getIndexId());
-          case ETCD_DELETION -> {}
+          case ETCD_DELETION, PUT_PREFIX_ENTRY -> {}
         }
       }
     }

@@ -8,6 +8,8 @@ import io.revmirror.engine.model.IndexState;
 import io.revmirror.engine.model.IndexTrees;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.Limits;
+import io.revmirror.engine.model.PrefixCatalog;
+import io.revmirror.engine.model.PrefixEntry;
 import io.revmirror.protocol.ErrorCode;
 import org.jspecify.annotations.Nullable;
 
@@ -16,9 +18,29 @@ import org.jspecify.annotations.Nullable;
  *
  * @param dropped an index to remove with its entries
  * @param stored an index to create, or the new state of an existing one
+ * @param prefixEntry a change of the prefix catalog, in a commit that changes no index
  */
-public record CatalogChange(@Nullable IndexDefinition dropped, @Nullable IndexDefinition stored) {
+public record CatalogChange(
+    @Nullable IndexDefinition dropped,
+    @Nullable IndexDefinition stored,
+    @Nullable PrefixEntry prefixEntry) {
   static final CatalogChange NONE = new CatalogChange(null, null);
+
+  public CatalogChange(@Nullable IndexDefinition dropped, @Nullable IndexDefinition stored) {
+    this(dropped, stored, null);
+  }
+
+  /** Puts {@code entry} into the prefix catalog. An entry that changes nothing is a no-op. */
+  static CatalogChange ofPrefixEntry(PrefixCatalog prefixes, PrefixEntry entry) {
+    PrefixCatalog updated = prefixes.withEntry(entry);
+    if (updated.countBytes() > PrefixCatalog.MAX_BYTES) {
+      throw new CommitException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "all schemas and keyspaces would have %d bytes, limit %d"
+              .formatted(updated.countBytes(), PrefixCatalog.MAX_BYTES));
+    }
+    return updated.equals(prefixes) ? NONE : new CatalogChange(null, null, entry);
+  }
 
   /** Starts a build. It replaces a failed index of that name; an identical index is a no-op. */
   static CatalogChange ofCreate(PendingState pending, IndexSpec spec) {
@@ -52,13 +74,13 @@ public record CatalogChange(@Nullable IndexDefinition dropped, @Nullable IndexDe
   }
 
   boolean isEmpty() {
-    return dropped == null && stored == null;
+    return dropped == null && stored == null && prefixEntry == null;
   }
 
-  /** Returns whether this only advances the backfill of an index of {@code catalog}. */
+  /** Returns whether this at most advances the backfill of an index of {@code catalog}. */
   boolean isProgressIn(IndexCatalog catalog) {
     if (dropped != null || stored == null) {
-      return false;
+      return prefixEntry != null;
     }
     IndexDefinition previous = catalog.findById(stored.id());
     return previous != null
@@ -67,11 +89,17 @@ public record CatalogChange(@Nullable IndexDefinition dropped, @Nullable IndexDe
   }
 
   IndexCatalog applyTo(IndexCatalog catalog) {
+    if (prefixEntry != null) {
+      return catalog.withPrefixEntry(prefixEntry);
+    }
     IndexCatalog remaining = dropped != null ? catalog.withoutIndex(dropped.id()) : catalog;
     return stored != null ? remaining.withIndex(stored) : remaining;
   }
 
   void writeTo(ChangeBatchBuilder builder) {
+    if (prefixEntry != null) {
+      builder.putPrefixEntry(prefixEntry);
+    }
     if (dropped != null) {
       builder.dropIndex(dropped.id());
       dropNullTree(dropped, builder);

@@ -5,9 +5,11 @@ import io.revmirror.engine.RowVisitor;
 import io.revmirror.engine.batch.EtcdDeletion;
 import io.revmirror.engine.extract.InvalidValueException;
 import io.revmirror.engine.extract.JsonIncrement;
+import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.Limits;
+import io.revmirror.engine.model.PrefixEntry;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.commit.Write;
@@ -40,6 +42,7 @@ public final class CommitDraft implements RowReader {
 
   private final List<RowChange> rangeDeletions = new ArrayList<>(0);
   private final List<KeyRange> etcdDeletedRanges = new ArrayList<>(0);
+  private CatalogChange catalogChange = CatalogChange.NONE;
 
   CommitDraft(RowReader base, IndexDeriver deriver, int maxCommitBytes, CostMeter meter) {
     this.meter = meter;
@@ -166,6 +169,16 @@ public final class CommitDraft implements RowReader {
     }
   }
 
+  /** Returns the indexes and prefix entries before this commit. */
+  public IndexCatalog getCatalog() {
+    return deriver.getCatalog();
+  }
+
+  /** Makes {@code entry} the change of this commit, which must write no row. */
+  public void putPrefixEntry(PrefixEntry entry) {
+    catalogChange = CatalogChange.ofPrefixEntry(getCatalog().prefixes(), entry);
+  }
+
   /** Derives the index changes of all writes. The caller checks unique indexes. */
   public ChangeSet buildChangeSet() {
     // Later indexes and updates can give a row more entries than the commit limit admits at once.
@@ -189,8 +202,7 @@ public final class CommitDraft implements RowReader {
       }
     }
     rowChanges.addAll(rangeDeletions);
-    return new ChangeSet(
-        commitRevision, rowChanges, entryChanges, CatalogChange.NONE, updates, null);
+    return new ChangeSet(commitRevision, rowChanges, entryChanges, catalogChange, updates, null);
   }
 
   private void deriveEntryChanges(

@@ -46,6 +46,7 @@ public final class PendingState {
   private final RemovalWindow removalWindow = new RemovalWindow();
   private IndexCatalog catalog;
   private long catalogRevision;
+  private long prefixCatalogRevision;
   private IndexDeriver deriver;
   private @Nullable EngineView view;
   private Consumer<ChangeSet> commitObserver = _ -> {};
@@ -64,6 +65,7 @@ public final class PendingState {
     this.dependencies = null;
     this.catalog = engine.getWriterView().getCatalog();
     this.catalogRevision = engine.getRevision();
+    this.prefixCatalogRevision = engine.getRevision();
     this.deriver = new IndexDeriver(catalog);
     this.backfillQueue = new BackfillQueue(catalog);
     this.updateWindow = new IndexEntryUpdateWindow(engine.getRevision());
@@ -78,6 +80,7 @@ public final class PendingState {
     this.dependencies = dependencies;
     this.catalog = source.catalog;
     this.catalogRevision = source.catalogRevision;
+    this.prefixCatalogRevision = source.prefixCatalogRevision;
     this.deriver = source.deriver;
     this.updateWindow = source.updateWindow;
     this.entryWindow = source.entryWindow;
@@ -159,6 +162,9 @@ public final class PendingState {
       if (!commit.catalogChange().isProgressIn(catalog)) {
         catalogRevision = commit.revision();
       }
+      if (commit.catalogChange().prefixEntry() != null) {
+        prefixCatalogRevision = commit.revision();
+      }
       catalog = commit.catalogChange().applyTo(catalog);
       deriver = deriver.withCatalog(catalog);
     }
@@ -178,6 +184,11 @@ public final class PendingState {
   /** Returns a revision after which no index was created or dropped, or changed its state. */
   long getCatalogRevision() {
     return catalogRevision;
+  }
+
+  /** Returns a revision after which the prefix catalog has not changed. */
+  long getPrefixCatalogRevision() {
+    return prefixCatalogRevision;
   }
 
   BackfillQueue getBackfillQueue() {

@@ -8,9 +8,9 @@ import java.util.List;
 /**
  * The effect of a request's writes on a published view, computed off the core loop.
  *
- * <p>Safety: that effect depends only on the rows at {@code keys} and on the indexes. It is
+ * <p>Safety: that effect depends only on the rows at {@code keys} and on the catalog. It is
  * therefore also the effect on the pending state if none of those rows has changed since {@code
- * baseRevision} and the catalog {@linkplain #isValidFor is equivalent}.
+ * baseRevision}, nor the prefix catalog, and the indexes {@linkplain #isValidFor are equivalent}.
  *
  * @param keys the key of every write, including those that changed nothing
  * @param costNanos the {@linkplain CostMeter cost} of the request
@@ -22,7 +22,9 @@ public record PreparedWrites(
       new PreparedWrites(0, IndexCatalog.EMPTY, List.of(), ChangeSet.EMPTY, Long.MAX_VALUE);
 
   public boolean isCurrent(PendingState pending, ReadValidator validator) {
-    return isValidFor(pending.getCatalog()) && validator.areRowsUnchanged(keys, baseRevision);
+    return baseRevision >= pending.getPrefixCatalogRevision()
+        && isValidFor(pending.getCatalog())
+        && validator.areRowsUnchanged(keys, baseRevision);
   }
 
   /** An index id fixes the specification, so only a state, a phase or a cursor can differ. */
