@@ -30,13 +30,6 @@ public record PrefixEntry(Kind kind, byte[] prefix, Status status, byte[] payloa
     DROPPED
   }
 
-  public PrefixEntry {
-    if (prefix.length > Limits.MAX_KEY_BYTES) {
-      throw new IllegalArgumentException(
-          "prefix has " + prefix.length + " bytes, limit " + Limits.MAX_KEY_BYTES);
-    }
-  }
-
   /** Returns the change that removes the entry of {@code kind} and {@code prefix}. */
   public static PrefixEntry ofDropped(Kind kind, byte[] prefix) {
     return new PrefixEntry(kind, prefix, Status.DROPPED, new byte[0]);

@@ -5,6 +5,7 @@ import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.PrefixEntry;
 
 /** One operation of a commit. */
 public sealed interface Write {
@@ -18,6 +19,7 @@ public sealed interface Write {
       case CreateIndex.TAG -> new CreateIndex(IndexSpec.readFrom(reader));
       case DropIndex.TAG -> new DropIndex(reader.readString());
       case DeleteAbsentKeys.TAG -> new DeleteAbsentKeys(KeyRange.readFrom(reader));
+      case PutPrefixEntry.TAG -> new PutPrefixEntry(PrefixEntry.readFrom(reader));
       default -> throw new MalformedDataException("unknown write tag " + tag);
     };
   }
@@ -87,6 +89,19 @@ public sealed interface Write {
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeByte(TAG).writeString(name);
+    }
+  }
+
+  /**
+   * Declares or drops a keyspace or a schema, from V0_6_0 on. The leader derives the stored entry
+   * from {@code entry}.
+   */
+  record PutPrefixEntry(PrefixEntry entry) implements Write {
+    private static final int TAG = 6;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      entry.writeTo(writer.writeByte(TAG));
     }
   }
 }

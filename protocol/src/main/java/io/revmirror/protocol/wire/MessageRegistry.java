@@ -59,6 +59,8 @@ import io.revmirror.protocol.read.GetReply;
 import io.revmirror.protocol.read.GetRequest;
 import io.revmirror.protocol.read.MultiGetReply;
 import io.revmirror.protocol.read.MultiGetRequest;
+import io.revmirror.protocol.read.PrefixCatalogReply;
+import io.revmirror.protocol.read.PrefixCatalogRequest;
 import io.revmirror.protocol.read.Probe;
 import io.revmirror.protocol.read.ProbeReply;
 import io.revmirror.protocol.read.ScanReply;
@@ -133,6 +135,8 @@ final class MessageRegistry {
           new MessageType<>(67, MultiGetReply.class, MultiGetReply::readFrom),
           new MessageType<>(70, DelayProbe.class, DelayProbe::readFrom),
           new MessageType<>(74, ClusterHistory.class, ClusterHistory::readFrom),
+          new MessageType<>(78, PrefixCatalogRequest.class, PrefixCatalogRequest::readFrom),
+          new MessageType<>(79, PrefixCatalogReply.class, PrefixCatalogReply::readFrom),
           // 80 to 99: the change stream.
           new MessageType<>(80, Subscribe.class, Subscribe::readFrom),
           new MessageType<>(81, Subscribed.class, reader -> new Subscribed()),

@@ -256,6 +256,11 @@ public final class CommitPipeline {
     pending.setRevokedNames(sortedNames);
   }
 
+  /** Allows the commits whose state nodes of 0.5.0 would drop. */
+  public void setClusterUpgraded(boolean isUpgraded) {
+    pending.setClusterUpgraded(isUpgraded);
+  }
+
   public void setWriteRestriction(WriteRestriction restriction) {
     pending.setWriteRestriction(restriction);
   }

@@ -99,20 +99,6 @@ public final class Leadership {
     return pipeline;
   }
 
-  /**
-   * Like {@link #requirePipeline}, for a {@code feature} whose state nodes of 0.5.0 would drop. It
-   * also throws until the cluster is upgraded.
-   */
-  public CommitPipeline requireUpgradedPipeline(String feature) {
-    CommitPipeline openPipeline = requirePipeline();
-    if (!raft.getMembership().isUpgraded()) {
-      throw new CommitException(
-          ErrorCode.PRECONDITION_FAILED,
-          feature + " need every node on 0.6.0; `revmirror status` shows the state of the upgrade");
-    }
-    return openPipeline;
-  }
-
   public boolean hasPipeline() {
     return pipeline != null;
   }
@@ -129,6 +115,7 @@ public final class Leadership {
     }
     if (pipeline != null) {
       pipeline.setRevokedNames(raft.getMembership().revokedNames());
+      pipeline.setClusterUpgraded(raft.getMembership().isUpgraded());
       pipeline.setWriteRestriction(restriction);
       pipeline.setPaused(!raft.isAcceptingProposals());
     }

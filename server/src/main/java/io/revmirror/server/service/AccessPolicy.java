@@ -112,7 +112,9 @@ final class AccessPolicy {
       return null;
     }
     for (Write write : commit.writes()) {
-      if (write instanceof Write.CreateIndex || write instanceof Write.DropIndex) {
+      if (write instanceof Write.CreateIndex
+          || write instanceof Write.DropIndex
+          || write instanceof Write.PutPrefixEntry) {
         return checkRole(identity, Role.ADMIN);
       }
       if (!canWriteKeys(write)) {
@@ -157,7 +159,7 @@ final class AccessPolicy {
       case Write.Delete delete -> identity.canReadKey(delete.key());
       case Write.DeleteAbsentKeys deletion -> identity.canReadRange(deletion.range());
       case Write.Increment increment -> identity.canReadKey(increment.key());
-      case Write.CreateIndex _, Write.DropIndex _ -> false;
+      case Write.CreateIndex _, Write.DropIndex _, Write.PutPrefixEntry _ -> false;
     };
   }
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.model.PrefixEntry;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
@@ -96,6 +97,9 @@ public final class AuditLog {
   private static @Nullable String describeIndexChange(Write write) {
     if (write instanceof Write.CreateIndex(IndexSpec spec)) {
       return "create index " + spec.name();
+    }
+    if (write instanceof Write.PutPrefixEntry(PrefixEntry entry)) {
+      return "put prefix entry " + entry;
     }
     return write instanceof Write.DropIndex(String name) ? "drop index " + name : null;
   }

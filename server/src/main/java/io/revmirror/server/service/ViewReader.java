@@ -18,6 +18,8 @@ import io.revmirror.protocol.read.GetRequest;
 import io.revmirror.protocol.read.IndexedPointer;
 import io.revmirror.protocol.read.MultiGetReply;
 import io.revmirror.protocol.read.MultiGetRequest;
+import io.revmirror.protocol.read.PrefixCatalogReply;
+import io.revmirror.protocol.read.PrefixCatalogRequest;
 import io.revmirror.protocol.read.ScanReply;
 import io.revmirror.protocol.read.ScanRequest;
 import io.revmirror.protocol.read.ScannedRow;
@@ -51,7 +53,7 @@ final class ViewReader {
       case MultiGetRequest get -> get.keys().stream().mapToLong(key -> key.length).sum();
       case ScanRequest scan -> RequestSizes.getRangeBytes(scan.range());
       case CountRequest count -> RequestSizes.getRangeBytes(count.range());
-      case CatalogRequest _ -> 0;
+      case CatalogRequest _, PrefixCatalogRequest _ -> 0;
     };
   }
 
@@ -80,6 +82,12 @@ final class ViewReader {
               () ->
                   new CountReply(
                       view.getRevision(), countRange(view, count.space(), count.range())));
+      case PrefixCatalogRequest _ ->
+          new PrefixCatalogReply(
+              view.getRevision(),
+              view.getCatalog().prefixes().entries().stream()
+                  .filter(entry -> identity.canReadRange(KeyRange.ofPrefix(entry.prefix())))
+                  .toList());
       case CatalogRequest catalog ->
           new CatalogReply(
               view.getRevision(),

@@ -51,6 +51,7 @@ public final class PendingState {
   private @Nullable EngineView view;
   private Consumer<ChangeSet> commitObserver = _ -> {};
 
+  private boolean isClusterUpgraded;
   private List<String> revokedNames = List.of();
   private List<SkippedRange> skippedRanges = List.of();
   private final HeadroomUsage headroomUsage = new HeadroomUsage();
@@ -86,6 +87,7 @@ public final class PendingState {
     this.entryWindow = source.entryWindow;
     this.backfillQueue = source.backfillQueue.createSnapshot();
 
+    this.isClusterUpgraded = source.isClusterUpgraded;
     this.writeRestriction = source.writeRestriction;
     this.skippedRanges = source.skippedRanges;
   }
@@ -101,6 +103,14 @@ public final class PendingState {
 
   public long getPublishedRevision() {
     return engine.getRevision();
+  }
+
+  boolean isClusterUpgraded() {
+    return isClusterUpgraded;
+  }
+
+  public void setClusterUpgraded(boolean isUpgraded) {
+    isClusterUpgraded = isUpgraded;
   }
 
   public boolean isRevoked(String identityName) {

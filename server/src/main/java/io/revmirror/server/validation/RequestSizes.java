@@ -46,6 +46,7 @@ public final class RequestSizes {
       case Write.DeleteAbsentKeys deletion -> getRangeBytes(deletion.range());
       case Write.Increment increment -> increment.key().length + increment.pointer().length();
       case Write.CreateIndex create -> create.spec().keyPrefix().length;
+      case Write.PutPrefixEntry put -> put.entry().prefix().length + put.entry().payload().length;
       case Write.DropIndex drop -> drop.name().length();
     };
   }

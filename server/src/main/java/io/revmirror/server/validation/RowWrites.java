@@ -27,10 +27,10 @@ final class RowWrites {
         case Write.DeleteAbsentKeys deletion -> draft.deleteAbsentKeys(deletion.range());
         case Write.Increment increment ->
             draft.incrementField(increment.key(), increment.pointer(), increment.delta());
-        case Write.CreateIndex _, Write.DropIndex _ ->
+        case Write.CreateIndex _, Write.DropIndex _, Write.PutPrefixEntry _ ->
             throw new CommitException(
                 ErrorCode.INVALID_REQUEST,
-                "a commit that creates or drops an index has %d writes, expected 1"
+                "a commit that changes an index, a keyspace or a schema has %d writes, expected 1"
                     .formatted(writes.size()));
       }
     }
@@ -44,7 +44,10 @@ final class RowWrites {
         case Write.Put put -> keys.add(put.key());
         case Write.Delete delete -> keys.add(delete.key());
         case Write.Increment increment -> keys.add(increment.key());
-        case Write.DeleteAbsentKeys _, Write.CreateIndex _, Write.DropIndex _ -> {}
+        case Write.DeleteAbsentKeys _,
+            Write.CreateIndex _,
+            Write.DropIndex _,
+            Write.PutPrefixEntry _ -> {}
       }
     }
     return keys;

@@ -66,6 +66,9 @@ public final class WriteValidator {
     if (onlyWrite instanceof Write.DropIndex drop) {
       return toChangeSet(CatalogChange.ofDrop(pending.getCatalog(), drop.name()));
     }
+    if (onlyWrite instanceof Write.PutPrefixEntry put) {
+      return toChangeSet(PrefixEntryRules.createChange(pending, put.entry()));
+    }
     CommitDraft draft = pending.createDraft(maxCommitBytes);
     RowWrites.executeWrites(writes, pending.getView(), draft);
     return draft.buildChangeSet();

@@ -233,6 +233,7 @@ final class TestLeader implements History, AutoCloseable {
     pipeline =
         new CommitPipeline(
             state, config, runtime, runtime, this::submitEvaluation, this, proposed::add);
+    pipeline.setClusterUpgraded(true);
     advanceTime(Duration.ZERO);
   }
 }

@@ -11,6 +11,7 @@ import io.revmirror.client.internal.transaction.TransactionBuffer;
 import io.revmirror.client.internal.transaction.WriteValidation;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.PrefixEntry;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.commit.Guard;
 import io.revmirror.protocol.commit.ReadRange;
@@ -132,6 +133,10 @@ final class DefaultTransaction extends DefaultView
   @Override
   public void beforeCommit(Consumer<TransactionId> action) {
     buffer.addBeforeCommitAction(requireNonNull(action, "action"));
+  }
+
+  void putPrefixEntry(PrefixEntry entry) {
+    buffer.putPrefixEntry(entry);
   }
 
   private ResolvedQuery resolveGuardQuery(Query<?> indexQuery) {

@@ -11,6 +11,7 @@ import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.Limits;
+import io.revmirror.engine.model.PrefixCatalog;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Message;
@@ -23,6 +24,8 @@ import io.revmirror.protocol.read.GetRequest;
 import io.revmirror.protocol.read.IndexedPointer;
 import io.revmirror.protocol.read.MultiGetReply;
 import io.revmirror.protocol.read.MultiGetRequest;
+import io.revmirror.protocol.read.PrefixCatalogReply;
+import io.revmirror.protocol.read.PrefixCatalogRequest;
 import io.revmirror.protocol.read.ScanReply;
 import io.revmirror.protocol.read.ScanRequest;
 import io.revmirror.protocol.read.ScannedRow;
@@ -92,6 +95,13 @@ final class RemoteView implements SourceView {
   public UUID getClusterId() {
     long _ = getRevision(); // Opens the view.
     return requireNonNull(connection).getWelcome().clusterId();
+  }
+
+  @Override
+  public PrefixCatalog getPrefixCatalog() {
+    PrefixCatalogRequest request = new PrefixCatalogRequest(viewId);
+    return new PrefixCatalog(
+        sendRequest(request, PrefixCatalogReply.class, PrefixCatalogReply::revision).entries());
   }
 
   @Override

@@ -12,6 +12,7 @@ import io.revmirror.engine.model.IndexState;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.Limits;
+import io.revmirror.engine.model.PrefixEntry;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.commit.Guard;
@@ -190,6 +191,10 @@ public final class TransactionBuffer implements SourceView {
 
   public void addIndexWrite(Write write, String indexName) {
     addWrite(write, Utf8Codec.encodeText(indexName).length);
+  }
+
+  public void putPrefixEntry(PrefixEntry entry) {
+    addWrite(new Write.PutPrefixEntry(entry), entry.prefix().length + entry.payload().length);
   }
 
   public void addGuard(Guard guard, KeyRange range) {

@@ -1,0 +1,35 @@
+package io.revmirror.server.validation;
+
+import io.revmirror.engine.model.Limits;
+import io.revmirror.engine.model.PrefixEntry;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.commit.Write;
+import java.util.Locale;
+
+/** Turns a client's {@link Write.PutPrefixEntry} into a change of the prefix catalog. */
+final class PrefixEntryRules {
+  private PrefixEntryRules() {}
+
+  /** Throws a {@link CommitException} if {@code requested} is refused. */
+  static CatalogChange createChange(PendingState pending, PrefixEntry requested) {
+    String kindName = requested.kind().name().toLowerCase(Locale.ROOT);
+    if (!pending.isClusterUpgraded()) {
+      throw new CommitException(
+          ErrorCode.PRECONDITION_FAILED,
+          "a %s needs every node on 0.6.0; `revmirror status` shows the state of the upgrade"
+              .formatted(kindName));
+    }
+    if (requested.prefix().length > Limits.MAX_KEY_BYTES) {
+      throw new CommitException(
+          ErrorCode.KEY_TOO_LARGE,
+          "the prefix has %d bytes, limit %d"
+              .formatted(requested.prefix().length, Limits.MAX_KEY_BYTES));
+    }
+    PrefixEntry stored =
+        switch (requested.kind()) {
+          case KEYSPACE -> requested;
+          case SCHEMA -> requested;
+        };
+    return CatalogChange.ofPrefixEntry(pending.getCatalog().prefixes(), stored);
+  }
+}
