@@ -19,6 +19,41 @@ final class OutcomeBlock {
     boolean visitEntry(long sequence, long value);
   }
 
+  /** Decodes one entry at a time. */
+  private static final class Cursor {
+    final ByteReader reader;
+    int remainingCount;
+    long sequence;
+    long value;
+
+    /** The last value other than 0, to which the next one is relative. */
+    long baseValue;
+
+    Cursor(ByteReader reader, int count) {
+      this.reader = reader;
+      this.remainingCount = count;
+    }
+
+    boolean moveToNext() {
+      if (remainingCount == 0) {
+        return false;
+      }
+      remainingCount--;
+      long header = reader.readVarLong();
+      sequence += (header & 1) == 0 ? 1 : reader.readVarLong();
+      long code = header >>> 1;
+      if (code != ZERO_CODE) {
+        baseValue =
+            code == ABSOLUTE_CODE ? reader.readVarLong() : baseValue + code - FIRST_DELTA_CODE;
+      }
+      value = code == ZERO_CODE ? 0 : baseValue;
+      return true;
+    }
+  }
+
+  /** Room for an inserted entry, and for the two that are encoded relative to it. */
+  private static final int INSERTION_BYTES = 63;
+
   private static final int ZERO_CODE = 0;
   private static final int ABSOLUTE_CODE = 1;
   private static final int FIRST_DELTA_CODE = 2;
@@ -34,16 +69,8 @@ final class OutcomeBlock {
 
   /** Visits {@code count} entries, and returns false if {@code visitor} did. */
   static boolean readEntries(ByteReader reader, int count, Visitor visitor) {
-    long sequence = 0;
-    long value = 0;
-    for (int index = 0; index < count; index++) {
-      long header = reader.readVarLong();
-      sequence += (header & 1) == 0 ? 1 : reader.readVarLong();
-      long code = header >>> 1;
-      if (code != ZERO_CODE) {
-        value = code == ABSOLUTE_CODE ? reader.readVarLong() : value + code - FIRST_DELTA_CODE;
-      }
-      if (!visitor.visitEntry(sequence, code == ZERO_CODE ? 0 : value)) {
+    for (Cursor cursor = new Cursor(reader, count); cursor.moveToNext(); ) {
+      if (!visitor.visitEntry(cursor.sequence, cursor.value)) {
         return false;
       }
     }
@@ -99,5 +126,75 @@ final class OutcomeBlock {
   /** Returns false if {@code visitor} did. */
   boolean visitEntries(Visitor visitor) {
     return readEntries(new ByteReader(encoded.getBuffer(), 0, encoded.getSize()), size, visitor);
+  }
+
+  /** Returns the value of {@code sequence}, or {@link OutcomeTable#ABSENT}. */
+  long findValue(long sequence) {
+    Cursor cursor = openCursor();
+    while (cursor.moveToNext()) {
+      if (cursor.sequence >= sequence) {
+        return cursor.sequence == sequence ? cursor.value : OutcomeTable.ABSENT;
+      }
+    }
+    return OutcomeTable.ABSENT;
+  }
+
+  /** Returns a copy with the entry of {@code sequence}, which must not exceed the last one. */
+  OutcomeBlock withEntry(long sequence, long value) {
+    Cursor cursor = openCursor();
+    int prefixBytes = 0;
+    long prefixSequence = 0;
+    long prefixValue = 0;
+    while (cursor.moveToNext() && cursor.sequence < sequence) {
+      prefixBytes = cursor.reader.getPosition();
+      prefixSequence = cursor.sequence;
+      prefixValue = cursor.baseValue;
+    }
+    OutcomeBlock copy = new OutcomeBlock(encoded.getSize() + INSERTION_BYTES);
+    copy.encoded.writeRaw(encoded.getBuffer(), 0, prefixBytes);
+    copy.size = size - cursor.remainingCount - 1;
+    copy.lastSequence = prefixSequence;
+    copy.lastValue = prefixValue;
+    copy.appendEntry(sequence, value);
+    if (cursor.sequence > sequence) {
+      copy.appendEntry(cursor.sequence, cursor.value);
+    }
+    copyRemainingEntries(cursor, copy);
+    return copy;
+  }
+
+  /** Returns a copy of the entries above {@code sequence}. */
+  OutcomeBlock copyEntriesAfter(long sequence) {
+    OutcomeBlock copy = new OutcomeBlock(encoded.getSize());
+    for (Cursor cursor = openCursor(); cursor.moveToNext(); ) {
+      if (cursor.sequence > sequence) {
+        copy.appendEntry(cursor.sequence, cursor.value);
+        copyRemainingEntries(cursor, copy);
+        break;
+      }
+    }
+    return copy;
+  }
+
+  /**
+   * Appends the entries after {@code cursor} to {@code target}, which ends at the cursor's
+   * sequence. Once both have the same base value too, the encoded bytes are the same.
+   */
+  private void copyRemainingEntries(Cursor cursor, OutcomeBlock target) {
+    while (target.lastValue != cursor.baseValue) {
+      if (!cursor.moveToNext()) {
+        return;
+      }
+      target.appendEntry(cursor.sequence, cursor.value);
+    }
+    target.encoded.writeRaw(
+        encoded.getBuffer(), cursor.reader.getPosition(), cursor.reader.getRemaining());
+    target.size += cursor.remainingCount;
+    target.lastSequence = lastSequence;
+    target.lastValue = lastValue;
+  }
+
+  private Cursor openCursor() {
+    return new Cursor(new ByteReader(encoded.getBuffer(), 0, encoded.getSize()), size);
   }
 }

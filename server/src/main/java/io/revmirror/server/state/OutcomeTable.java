@@ -8,12 +8,14 @@ import java.util.List;
 /**
  * A revision or a time for each of a session's sequences, in encoded blocks, because closed clients
  * leave millions of them. Sequences arrive almost in order, so most insertions append to the last
- * block. Any other change encodes one block again.
+ * block. Any other change copies one block, and encodes only the entries next to the change.
  */
 final class OutcomeTable {
   static final long ABSENT = -1;
 
-  private static final int MAX_BLOCK_SIZE = 128;
+  /** Appends end a block at this size, and insertions split it at twice the size. */
+  private static final int FULL_BLOCK_SIZE = 128;
+
   private static final int INITIAL_BLOCK_BYTES = 16;
 
   /** None is empty, and only the last is modified in place. */
@@ -71,45 +73,34 @@ final class OutcomeTable {
   /** Returns the value of {@code sequence}, or {@link #ABSENT}. */
   long findValue(long sequence) {
     int index = findBlockIndex(sequence);
-    if (index == blocks.size()) {
-      return ABSENT;
-    }
-    long[] result = {ABSENT};
-    blocks
-        .get(index)
-        .visitEntries(
-            (candidate, value) -> {
-              result[0] = candidate == sequence ? value : ABSENT;
-              return candidate < sequence;
-            });
-    return result[0];
+    return index == blocks.size() ? ABSENT : blocks.get(index).findValue(sequence);
   }
 
   /** Adds or replaces the entry of {@code sequence}. {@code value} is not negative. */
   void putValue(long sequence, long value) {
     int index = findBlockIndex(sequence);
     if (index == blocks.size()) {
-      appendEntry(sequence, value, MAX_BLOCK_SIZE);
+      appendEntry(sequence, value);
       return;
     }
-    OutcomeBlock block = blocks.get(index);
-    int maxBlockSize = block.getSize() < MAX_BLOCK_SIZE ? MAX_BLOCK_SIZE : MAX_BLOCK_SIZE / 2 + 1;
-    OutcomeTable replacement = new OutcomeTable();
-    block.visitEntries(
-        (other, otherValue) ->
-            other < sequence && replacement.appendEntry(other, otherValue, maxBlockSize));
-    replacement.appendEntry(sequence, value, maxBlockSize);
-    replacement.appendEntriesAfter(block, sequence, maxBlockSize);
-    replaceBlocks(index, index + 1, replacement);
+    OutcomeBlock block = blocks.get(index).withEntry(sequence, value);
+    if (block.getSize() < 2 * FULL_BLOCK_SIZE) {
+      replaceBlocks(index, index + 1, List.of(block));
+    } else {
+      OutcomeTable halves = new OutcomeTable();
+      block.visitEntries(halves::appendEntry);
+      replaceBlocks(index, index + 1, halves.blocks);
+    }
   }
 
   void removeThrough(long sequence) {
     int index = findBlockIndex(sequence);
-    OutcomeTable remainder = new OutcomeTable();
-    if (index < blocks.size()) {
-      remainder.appendEntriesAfter(blocks.get(index++), sequence, MAX_BLOCK_SIZE);
+    if (index == blocks.size()) {
+      replaceBlocks(0, index, List.of());
+      return;
     }
-    replaceBlocks(0, index, remainder);
+    OutcomeBlock remainder = blocks.get(index).copyEntriesAfter(sequence);
+    replaceBlocks(0, index + 1, remainder.getSize() == 0 ? List.of() : List.of(remainder));
   }
 
   /** Returns the index of the first block that reaches {@code sequence}, or the block count. */
@@ -127,15 +118,10 @@ final class OutcomeTable {
     return low;
   }
 
-  private void appendEntriesAfter(OutcomeBlock source, long sequence, int maxBlockSize) {
-    source.visitEntries(
-        (other, value) -> other <= sequence || appendEntry(other, value, maxBlockSize));
-  }
-
-  private boolean appendEntry(long sequence, long value, int maxBlockSize) {
+  private boolean appendEntry(long sequence, long value) {
     if (blocks.isEmpty()) {
       blocks.add(new OutcomeBlock(INITIAL_BLOCK_BYTES));
-    } else if (blocks.getLast().getSize() >= maxBlockSize) {
+    } else if (blocks.getLast().getSize() >= FULL_BLOCK_SIZE) {
       blocks.set(blocks.size() - 1, blocks.getLast().createCopy());
       blocks.add(new OutcomeBlock(INITIAL_BLOCK_BYTES));
     }
@@ -147,15 +133,17 @@ final class OutcomeTable {
     return true;
   }
 
-  private void replaceBlocks(int fromIndex, int toIndex, OutcomeTable replacement) {
+  private void replaceBlocks(int fromIndex, int toIndex, List<OutcomeBlock> replacement) {
     List<OutcomeBlock> replaced = blocks.subList(fromIndex, toIndex);
     for (OutcomeBlock block : replaced) {
       size -= block.getSize();
       encodedBytes -= block.getEncodedBytes();
     }
     replaced.clear();
-    replaced.addAll(replacement.blocks);
-    size += replacement.size;
-    encodedBytes += replacement.encodedBytes;
+    replaced.addAll(replacement);
+    for (OutcomeBlock block : replacement) {
+      size += block.getSize();
+      encodedBytes += block.getEncodedBytes();
+    }
   }
 }

@@ -29,7 +29,9 @@ import java.util.stream.IntStream;
  * mirror in one JVM. The load is a closed loop of equal groups, so that a busy machine changes the
  * rate but not the batches. See journal/commit-cost.md.
  *
- * <p>Arguments: an empty directory, the transactions per group, and the transactions per round.
+ * <p>Arguments: an empty directory, the transactions per group, the transactions per round, and the
+ * number of rows from which the first key is drawn. With five rows for each transaction of a group,
+ * about a tenth of the transactions conflict.
  */
 public final class CommitCostTable {
   private static final Table<byte[]> DEVICES = Table.ofBytes("devices/");
@@ -55,8 +57,10 @@ public final class CommitCostTable {
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final Mirror mirror;
+  private final int hotRowCount;
 
-  private CommitCostTable(Mirror mirror) {
+  private CommitCostTable(Mirror mirror, int hotRowCount) {
+    this.hotRowCount = hotRowCount;
     this.mirror = mirror;
   }
 
@@ -71,7 +75,7 @@ public final class CommitCostTable {
                         .withCommit(CommitConfig.DEFAULT)
                         .withStorage(config.storage().withSegmentBytes(32 << 20)));
         Mirror mirror = Mirror.builder().endpoints(cluster.getEndpoints()).connect()) {
-      CommitCostTable table = new CommitCostTable(mirror);
+      CommitCostTable table = new CommitCostTable(mirror, Integer.parseInt(arguments[3]));
       table.loadRows();
       table.runRound(WARM_UP_GROUP_SIZE, WARM_UP_TRANSACTION_COUNT);
       int leaderId = cluster.waitUntilReady();
@@ -120,7 +124,7 @@ public final class CommitCostTable {
   }
 
   private CompletableFuture<?> startTransaction() {
-    String firstKey = formatKey(random.nextInt(ROW_COUNT));
+    String firstKey = formatKey(random.nextInt(hotRowCount));
     String secondKey = formatKey(random.nextInt(ROW_COUNT));
     String owner = formatOwner(random.nextInt(OWNER_COUNT));
     boolean isTransfer = random.nextInt(3) == 0;
