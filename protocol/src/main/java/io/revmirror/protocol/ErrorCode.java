@@ -91,5 +91,9 @@ public enum ErrorCode {
   /** The write needs room, and the store has reached its memory or disk quota. */
   QUOTA_EXCEEDED,
   /** The commit reached the leader after its deadline. A client that still waits sends it again. */
-  REQUEST_EXPIRED
+  REQUEST_EXPIRED,
+  /** The key, range or index is not wholly inside the keyspaces of the partial mirror. */
+  OUT_OF_SCOPE,
+  /** The store declares no keyspace with the given prefix. */
+  KEYSPACE_NOT_FOUND
 }

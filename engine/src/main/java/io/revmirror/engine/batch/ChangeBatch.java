@@ -23,12 +23,13 @@ import java.util.Objects;
  * the commits, so it chains the whole history. A batch without commits keeps the base revision and
  * hash. {@code metadata} is an optional {@link OriginSection}, then state of the store nodes.
  *
- * <p>Only a batch of version 2 has {@code skippedCount}: the number of revisions after the base
- * that no commit takes.
+ * <p>Only a batch of version 2 or 3 has {@code skippedCount}: the number of revisions after the
+ * base that no commit takes. Version 3 is {@link #isScoped() scoped}.
  */
 public final class ChangeBatch {
   static final int FORMAT_VERSION = 1;
   static final int FORMAT_VERSION_WITH_SKIP = 2;
+  static final int FORMAT_VERSION_SCOPED = 3;
   static final int HISTORY_HASH_OFFSET = 1;
   static final int COMMIT_COUNT_OFFSET = 25;
   static final int COMMIT_BYTES_OFFSET = 29;
@@ -44,13 +45,14 @@ public final class ChangeBatch {
   private final long skippedCount;
   private final int commitsOffset;
   private final int metadataOffset;
+  private final int metadataEnd;
 
   ChangeBatch(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
     int version = reader.readByte();
-    if (version != FORMAT_VERSION && version != FORMAT_VERSION_WITH_SKIP) {
+    if (version < FORMAT_VERSION || version > FORMAT_VERSION_SCOPED) {
       throw new MalformedDataException(
-          "change batch has format version " + version + ", expected 1 or 2");
+          "change batch has format version " + version + ", expected 1 to 3");
     }
     this.bytes = bytes;
     historyHash = reader.readLong();
@@ -58,10 +60,13 @@ public final class ChangeBatch {
     baseRevision = reader.readLong();
     commitCount = reader.readInt();
     int commitBytes = reader.readInt();
-    skippedCount = version == FORMAT_VERSION_WITH_SKIP ? reader.readLong() : 0;
+    skippedCount = version == FORMAT_VERSION ? 0 : reader.readLong();
     commitsOffset = reader.getPosition();
     reader.skipBytes(commitBytes - (commitsOffset - HEADER_BYTES));
     metadataOffset = reader.getPosition();
+    int checksumBytes = isScoped() ? Long.BYTES : 0;
+    reader.skipBytes(checksumBytes);
+    metadataEnd = bytes.length - checksumBytes;
   }
 
   /**
@@ -71,6 +76,13 @@ public final class ChangeBatch {
    */
   public static ChangeBatch decode(byte[] bytes) {
     ChangeBatch batch = new ChangeBatch(bytes);
+    if (batch.isScoped()) {
+      long checksum = new ByteReader(bytes, batch.metadataEnd, Long.BYTES).readLong();
+      if (checksum != computeChecksum(bytes, batch.metadataEnd)) {
+        throw new MalformedDataException(batch + " does not match its checksum");
+      }
+      return batch;
+    }
     boolean isValid =
         batch.hasCommits()
             ? batch.historyHash == computeHistoryHash(bytes, batch.metadataOffset)
@@ -93,6 +105,28 @@ public final class ChangeBatch {
         bytes, HASHED_REGION_OFFSET, metadataOffset - HASHED_REGION_OFFSET);
   }
 
+  static long computeChecksum(byte[] bytes, int length) {
+    return HASHER.hashBytesToLong(bytes, 0, length);
+  }
+
+  /**
+   * Returns whether a node has derived this batch for a partial mirror. Each commit then starts
+   * with the number of revisions omitted before it, the history hashes are masked, and a checksum
+   * ends the batch. Without commits it is an <em>advance</em>, which still raises the revision.
+   */
+  public boolean isScoped() {
+    return bytes[0] == FORMAT_VERSION_SCOPED;
+  }
+
+  /** Returns the rest of this advance, for a replica that is already inside it. */
+  public ChangeBatch withBase(long newBaseRevision, long newBaseHistoryHash) {
+    if (!isScoped() || hasCommits() || newBaseRevision < baseRevision) {
+      throw new IllegalArgumentException(this + " cannot follow revision " + newBaseRevision);
+    }
+    return ScopedBatches.createAdvance(
+        newBaseRevision, newBaseHistoryHash, getRevision(), historyHash);
+  }
+
   /** Returns the revision that this batch follows. */
   public long getBaseRevision() {
     return baseRevision;
@@ -107,14 +141,14 @@ public final class ChangeBatch {
     return baseRevision + skippedCount + commitCount;
   }
 
-  /** Returns the revision of the first commit. */
+  /** Returns the revision of the first commit, or a lower bound on it in a scoped batch. */
   public long getFirstRevision() {
-    return baseRevision + skippedCount + 1;
+    return baseRevision + (isScoped() ? 0 : skippedCount) + 1;
   }
 
   /** Returns whether revisions between the base and the first commit are unused. */
   public boolean skipsRevisions() {
-    return skippedCount != 0;
+    return skippedCount != 0 && !isScoped();
   }
 
   public long getHistoryHash() {
@@ -130,7 +164,7 @@ public final class ChangeBatch {
   }
 
   public byte[] getMetadata() {
-    return Arrays.copyOfRange(bytes, metadataOffset, bytes.length);
+    return Arrays.copyOfRange(bytes, metadataOffset, metadataEnd);
   }
 
   /** Returns the encoding itself, which callers must not modify. */
@@ -140,6 +174,9 @@ public final class ChangeBatch {
 
   /** Returns the commits up to {@code revision}, which must be one of them, without metadata. */
   public ChangeBatch truncateTo(long revision) {
+    if (isScoped()) {
+      throw new IllegalStateException("a scoped batch cannot be truncated");
+    }
     int keptCount =
         Math.toIntExact(Objects.checkIndex(revision - getFirstRevision(), commitCount) + 1);
     ChangeCursor cursor = openCursor();

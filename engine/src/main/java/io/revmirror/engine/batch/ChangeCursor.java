@@ -32,7 +32,9 @@ public final class ChangeCursor {
   private final byte[] buffer;
   private final ByteReader reader;
 
+  private final boolean isScoped;
   private long revision;
+  private int commitIndex = -1;
   private long commitEnd;
   private long sessionId;
   private long sequence;
@@ -53,6 +55,7 @@ public final class ChangeCursor {
     this.batch = batch;
     this.buffer = batch.getBytes();
     this.reader = new ByteReader(buffer, start, end - start);
+    this.isScoped = batch.isScoped();
     this.revision = batch.getFirstRevision() - 1;
     this.commitEnd = start;
   }
@@ -63,11 +66,13 @@ public final class ChangeCursor {
     if (!reader.hasRemaining()) {
       return false;
     }
+    long omittedCount = isScoped ? reader.readVarLong() : 0;
     int changeBytes = reader.readInt();
     sessionId = reader.readLong();
     sequence = reader.readVarLong();
     commitEnd = (long) reader.getPosition() + changeBytes;
-    revision++;
+    revision += omittedCount + 1;
+    commitIndex++;
     return true;
   }
 
@@ -158,7 +163,12 @@ public final class ChangeCursor {
     if (origins == null) {
       origins = OriginSection.readOrigins(batch);
     }
-    return origins.get((int) (revision - batch.getFirstRevision()));
+    return origins.get(commitIndex);
+  }
+
+  /** Returns the offset at which the next change starts, or the commit ends. */
+  int getOffset() {
+    return reader.getPosition();
   }
 
   int getCommitEnd() {

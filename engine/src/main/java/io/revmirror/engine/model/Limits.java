@@ -11,6 +11,8 @@ public final class Limits {
 
   public static final int MAX_INDEX_FIELDS = 16;
   public static final int MAX_INDEX_COUNT = 256;
+  public static final int MAX_KEYSPACE_COUNT = 1024;
+  public static final int MAX_KEYSPACE_PREFIX_BYTES = 256;
 
   /** One commit with its derived index changes, unless the store is configured otherwise. */
   public static final int DEFAULT_MAX_COMMIT_BYTES = 2 << 20;

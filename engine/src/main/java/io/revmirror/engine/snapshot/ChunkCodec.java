@@ -81,15 +81,20 @@ final class ChunkCodec {
     }
   }
 
+  /** Subtracts {@code omittedRowCount} from each rank. */
   static void readMembers(
-      ByteReader reader, int memberCount, ChunkImporter importer, ProcessorYielder yielder) {
+      ByteReader reader,
+      int memberCount,
+      long omittedRowCount,
+      ChunkImporter importer,
+      ProcessorYielder yielder) {
     byte[] indexKey = null;
     long rowRank = 0;
     for (int count = 0; count < memberCount; count++) {
       int rankDelta = reader.readVarInt();
       if (rankDelta == NEW_INDEX_KEY) {
         indexKey = readAscendingKey(reader, indexKey);
-        rowRank = reader.readVarInt();
+        rowRank = reader.readVarInt() - omittedRowCount;
       } else if (indexKey == null) {
         throw new MalformedDataException("the first member of a chunk has no index key");
       }

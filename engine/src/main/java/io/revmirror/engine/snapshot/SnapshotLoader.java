@@ -20,8 +20,7 @@ public final class SnapshotLoader implements AutoCloseable {
 
   private final SnapshotManifest manifest;
 
-  /** For each chunk, the number of rows in the chunks before it; then the total. */
-  private final int[] firstRowRanks;
+  private final ChunkLayout layout;
 
   private final StateImporter importer;
   private final ResourceGuard importerGuard;
@@ -35,8 +34,8 @@ public final class SnapshotLoader implements AutoCloseable {
    */
   public SnapshotLoader(SnapshotManifest manifest) {
     this.manifest = manifest;
-    firstRowRanks = computeFirstRowRanks(manifest);
-    importer = new StateImporter(firstRowRanks[manifest.getChunkCount()]);
+    layout = new ChunkLayout(manifest);
+    importer = new StateImporter(layout.getFirstRowRank(manifest.getChunkCount()));
     importerGuard = new ResourceGuard("snapshot loader", importer::freeMemory);
   }
 
@@ -109,12 +108,14 @@ public final class SnapshotLoader implements AutoCloseable {
     ChunkCodec.decompressChunk(chunk, buffer, descriptor.rawBytes());
     ByteReader reader = new ByteReader(buffer, 0, descriptor.rawBytes());
     if (descriptor.space() == Keys.ROW_SPACE) {
-      for (int rank = firstRowRanks[chunkIndex]; rank < firstRowRanks[chunkIndex + 1]; rank++) {
+      int endRank = layout.getFirstRowRank(chunkIndex + 1);
+      for (int rank = layout.getFirstRowRank(chunkIndex); rank < endRank; rank++) {
         target.addRow(requireVisible(ChunkCodec.readRow(reader, buffer)), rank);
         yielder.countEntry();
       }
     } else {
-      ChunkCodec.readMembers(reader, descriptor.entryCount(), target, yielder);
+      ChunkCodec.readMembers(
+          reader, descriptor.entryCount(), layout.countOmittedRows(chunkIndex), target, yielder);
     }
     reader.requireEnd();
   }
@@ -125,22 +126,5 @@ public final class SnapshotLoader implements AutoCloseable {
           "a row of the " + manifest + " has modRevision " + row.modRevision());
     }
     return row;
-  }
-
-  private static int[] computeFirstRowRanks(SnapshotManifest manifest) {
-    int[] ranks = new int[manifest.getChunkCount() + 1];
-    for (int index = 0; index < manifest.getChunkCount(); index++) {
-      ChunkDescriptor chunk = manifest.chunks().get(index);
-      boolean hasRows = chunk.space() == Keys.ROW_SPACE;
-      if (!hasRows && manifest.catalog().findById(chunk.space()) == null) {
-        throw new MalformedDataException(
-            "chunk " + index + " belongs to the unknown index " + chunk.space());
-      }
-      ranks[index + 1] = ranks[index] + (hasRows ? chunk.entryCount() : 0);
-      if (ranks[index + 1] < 0) {
-        throw new MalformedDataException(manifest + " exceeds " + Integer.MAX_VALUE + " rows");
-      }
-    }
-    return ranks;
   }
 }

@@ -5,6 +5,7 @@ import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.engine.model.IndexCatalog;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.zip.CRC32C;
@@ -15,6 +16,7 @@ import java.util.zip.CRC32C;
  * @param digest the digest of the rows and index entries, which a load verifies
  * @param chunks row chunks in key order, then each index's chunks in position order
  * @param attachment state of the store nodes, opaque to the engine
+ * @param keyspaceTable empty unless a store node wrote the snapshot
  */
 public record SnapshotManifest(
     UUID clusterId,
@@ -23,11 +25,31 @@ public record SnapshotManifest(
     long digest,
     IndexCatalog catalog,
     List<ChunkDescriptor> chunks,
-    byte[] attachment) {
+    byte[] attachment,
+    KeyspaceTable keyspaceTable) {
   private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION_WITH_KEYSPACES = 2;
 
   public SnapshotManifest {
     chunks = List.copyOf(chunks);
+    if (keyspaceTable.isSelection() && keyspaceTable.sourceIndexes().size() != chunks.size()) {
+      throw new MalformedDataException(
+          "a manifest has %d chunks and %d source indexes"
+              .formatted(chunks.size(), keyspaceTable.sourceIndexes().size()));
+    }
+  }
+
+  /** Creates a manifest without keyspaces. */
+  public SnapshotManifest(
+      UUID clusterId,
+      long revision,
+      long historyHash,
+      long digest,
+      IndexCatalog catalog,
+      List<ChunkDescriptor> chunks,
+      byte[] attachment) {
+    this(
+        clusterId, revision, historyHash, digest, catalog, chunks, attachment, KeyspaceTable.EMPTY);
   }
 
   /**
@@ -38,9 +60,9 @@ public record SnapshotManifest(
   public static SnapshotManifest decode(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
     int version = reader.readByte();
-    if (version != FORMAT_VERSION) {
+    if (version != FORMAT_VERSION && version != FORMAT_VERSION_WITH_KEYSPACES) {
       throw new MalformedDataException(
-          "snapshot manifest has format version " + version + ", expected " + FORMAT_VERSION);
+          "snapshot manifest has format version " + version + ", expected 1 or 2");
     }
     int checksum = reader.readInt();
     if (checksum != computeChecksum(bytes, reader.getPosition(), bytes.length)) {
@@ -54,17 +76,23 @@ public record SnapshotManifest(
             reader.readLong(),
             IndexCatalog.readTreesFrom(reader),
             reader.readList(ChunkDescriptor::readFrom),
-            reader.readBytes());
+            reader.readBytes(),
+            version == FORMAT_VERSION ? KeyspaceTable.EMPTY : KeyspaceTable.readFrom(reader));
     reader.requireEnd();
     return manifest;
   }
 
   public byte[] encode() {
-    ByteWriter writer = new ByteWriter().writeByte(FORMAT_VERSION).writeInt(0);
+    boolean hasKeyspaces = !keyspaceTable.equals(KeyspaceTable.EMPTY);
+    ByteWriter writer = new ByteWriter();
+    writer.writeByte(hasKeyspaces ? FORMAT_VERSION_WITH_KEYSPACES : FORMAT_VERSION).writeInt(0);
     int bodyOffset = writer.getSize();
     writer.writeUuid(clusterId).writeLong(revision).writeLong(historyHash).writeLong(digest);
     catalog.writeTreesTo(writer);
     writer.writeList(chunks, ChunkDescriptor::writeTo).writeBytes(attachment);
+    if (hasKeyspaces) {
+      keyspaceTable.writeTo(writer);
+    }
     int checksum = computeChecksum(writer.getBuffer(), bodyOffset, writer.getSize());
     writer.setInt(bodyOffset - Integer.BYTES, checksum);
     return writer.toByteArray();
@@ -82,12 +110,31 @@ public record SnapshotManifest(
   /** Returns this manifest with another attachment. The chunks stay valid. */
   public SnapshotManifest withAttachment(byte[] newAttachment) {
     return new SnapshotManifest(
-        clusterId, revision, historyHash, digest, catalog, chunks, newAttachment);
+        clusterId, revision, historyHash, digest, catalog, chunks, newAttachment, keyspaceTable);
   }
 
   public SnapshotManifest withClusterId(UUID newClusterId) {
     return new SnapshotManifest(
-        newClusterId, revision, historyHash, digest, catalog, chunks, attachment);
+        newClusterId, revision, historyHash, digest, catalog, chunks, attachment, keyspaceTable);
+  }
+
+  /** Returns this manifest, which must not be a selection, in the format that 0.5.0 decodes. */
+  public SnapshotManifest withoutKeyspaceTable() {
+    return new SnapshotManifest(
+        clusterId, revision, historyHash, digest, catalog, chunks, attachment);
+  }
+
+  /** Returns the index by which nodes and peers know the chunk. It differs only in a selection. */
+  public int getSourceIndex(int chunkIndex) {
+    return keyspaceTable.isSelection() ? keyspaceTable.sourceIndexes().get(chunkIndex) : chunkIndex;
+  }
+
+  /** Inverts {@link #getSourceIndex}. Returns -1 if this manifest does not list the chunk. */
+  public int findChunkIndex(int sourceIndex) {
+    if (keyspaceTable.isSelection()) {
+      return Math.max(-1, Collections.binarySearch(keyspaceTable.sourceIndexes(), sourceIndex));
+    }
+    return sourceIndex < chunks.size() ? sourceIndex : -1;
   }
 
   private static int computeChecksum(byte[] bytes, int from, int toExclusive) {

@@ -77,7 +77,7 @@ public final class ChunkImporter {
 
   /** Adds the next member, whose row has {@code rowRank} in key order. */
   public void addMember(byte[] indexKey, long rowRank) {
-    if (rowRank >= owner.getRowCount()) {
+    if (rowRank < 0 || rowRank >= owner.getRowCount()) {
       throw new MalformedDataException(
           "an index entry refers to row " + rowRank + " of " + owner.getRowCount());
     }

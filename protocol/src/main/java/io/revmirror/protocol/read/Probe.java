@@ -2,7 +2,10 @@ package io.revmirror.protocol.read;
 
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
-import io.revmirror.protocol.Message;
+import io.revmirror.engine.model.Scope;
+import io.revmirror.protocol.ScopeField;
+import io.revmirror.protocol.VersionedMessage;
+import io.revmirror.protocol.WireVersion;
 
 /**
  * Asks for the current revision, and reports the progress of the sender to operators.
@@ -11,10 +14,16 @@ import io.revmirror.protocol.Message;
  * @param loadedBytes snapshot bytes loaded so far, or 0
  * @param totalBytes the size of the snapshot being loaded, or 0
  * @param mirrorId a random number that distinguishes mirrors of the same name and host, or 0
+ * @param scope the keys whose digest the reply has
  */
 public record Probe(
-    long appliedRevision, String state, long loadedBytes, long totalBytes, int mirrorId)
-    implements Message {
+    long appliedRevision,
+    String state,
+    long loadedBytes,
+    long totalBytes,
+    int mirrorId,
+    Scope scope)
+    implements VersionedMessage {
   /** The state of a sender that follows the stream without holding a copy. */
   public static final String WATCHING = "WATCHING";
 
@@ -22,22 +31,29 @@ public record Probe(
     this(appliedRevision, state, loadedBytes, totalBytes, 0);
   }
 
-  public static Probe readFrom(ByteReader reader) {
+  public Probe(
+      long appliedRevision, String state, long loadedBytes, long totalBytes, int mirrorId) {
+    this(appliedRevision, state, loadedBytes, totalBytes, mirrorId, Scope.ALL);
+  }
+
+  public static Probe readFrom(ByteReader reader, WireVersion version) {
     return new Probe(
         reader.readVarLong(),
         reader.readString(),
         reader.readVarLong(),
         reader.readVarLong(),
-        reader.readInt());
+        reader.readInt(),
+        ScopeField.readScope(reader, version));
   }
 
   @Override
-  public void writeTo(ByteWriter writer) {
+  public void writeTo(ByteWriter writer, WireVersion version) {
     writer
         .writeVarLong(appliedRevision)
         .writeString(state)
         .writeVarLong(loadedBytes)
         .writeVarLong(totalBytes)
         .writeInt(mirrorId);
+    ScopeField.writeScope(scope, writer, version);
   }
 }

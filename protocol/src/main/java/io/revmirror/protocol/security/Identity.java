@@ -2,6 +2,7 @@ package io.revmirror.protocol.security;
 
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.model.Scope;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -39,9 +40,14 @@ public record Identity(String name, Role role, List<String> keyPrefixes, List<St
     return role.includes(requiredRole);
   }
 
-  /** Returns whether every key is readable, which streams and snapshots require. */
+  /** Returns whether every key is readable. */
   public boolean canReadAll() {
     return keyPrefixes.isEmpty();
+  }
+
+  /** Returns whether each keyspace of {@code scope} lies inside one of the key prefixes. */
+  public boolean canReadScope(Scope scope) {
+    return canReadAll() || scope.getPrefixes().stream().allMatch(this::canReadKey);
   }
 
   public boolean canReadKey(byte[] key) {

@@ -1,5 +1,6 @@
 package io.revmirror.protocol.transfer;
 
+import io.revmirror.engine.snapshot.SnapshotManifest;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
@@ -33,7 +34,7 @@ final class ChunkFetcher {
 
   private final NodeSources nodes;
   private final PeerSources peers;
-  private final long snapshotRevision;
+  private final SnapshotManifest manifest;
   private final long startTimeMillis;
   private final int peerPort;
   private final Listener listener;
@@ -43,13 +44,13 @@ final class ChunkFetcher {
   ChunkFetcher(
       NodeSources nodes,
       PeerSources peers,
-      long snapshotRevision,
+      SnapshotManifest manifest,
       long startTimeMillis,
       int peerPort,
       Listener listener) {
     this.nodes = nodes;
     this.peers = peers;
-    this.snapshotRevision = snapshotRevision;
+    this.manifest = manifest;
     this.startTimeMillis = startTimeMillis;
     this.peerPort = peerPort;
     this.listener = listener;
@@ -81,8 +82,8 @@ final class ChunkFetcher {
     }
     ChunkRequest request =
         new ChunkRequest(
-            snapshotRevision,
-            chunkIndex,
+            manifest.revision(),
+            manifest.getSourceIndex(chunkIndex),
             startTimeMillis,
             !nodes.hasFollower(),
             peerPort,
@@ -98,7 +99,7 @@ final class ChunkFetcher {
   }
 
   private void onNodeReply(ChunkRequest request, Endpoint node, Message reply) {
-    int chunkIndex = request.chunkIndex();
+    int chunkIndex = manifest.findChunkIndex(request.chunkIndex());
     switch (reply) {
       case ChunkReply chunk ->
           deliverChunk(new FetchedChunk(chunkIndex, chunk.bytes(), () -> nodes.excludeNode(node)));

@@ -1,5 +1,6 @@
 package io.revmirror.protocol.transfer;
 
+import io.revmirror.engine.model.Scope;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.snapshot.ManifestRequest;
@@ -14,11 +15,22 @@ import java.util.List;
  * @param minLogIndex see {@link ManifestRequest}
  * @param peerPort the port on which this process serves chunks to other mirrors. With 0 it also
  *     fetches none from them.
+ * @param scope the keyspaces to download
  */
 public record DownloadOptions(
-    List<Endpoint> nodes, Hello hello, long minRevision, long minLogIndex, int peerPort) {
+    List<Endpoint> nodes,
+    Hello hello,
+    long minRevision,
+    long minLogIndex,
+    int peerPort,
+    Scope scope) {
   public DownloadOptions {
     // All downloads must order the nodes alike, so that they ask the same node for the same chunk.
     nodes = nodes.stream().distinct().sorted(Comparator.comparing(Endpoint::toString)).toList();
+  }
+
+  public DownloadOptions(
+      List<Endpoint> nodes, Hello hello, long minRevision, long minLogIndex, int peerPort) {
+    this(nodes, hello, minRevision, minLogIndex, peerPort, Scope.ALL);
   }
 }

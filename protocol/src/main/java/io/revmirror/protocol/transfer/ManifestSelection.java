@@ -53,7 +53,8 @@ final class ManifestSelection {
   static CompletableFuture<SnapshotManifest> selectManifest(
       EventLoop loop, SourceConnections connections, DownloadOptions options) {
     ManifestSelection selection = new ManifestSelection(loop, connections, options.nodes().size());
-    ManifestRequest request = new ManifestRequest(options.minRevision(), options.minLogIndex());
+    ManifestRequest request =
+        new ManifestRequest(options.minRevision(), options.minLogIndex(), options.scope());
     for (Endpoint node : options.nodes()) {
       connections.sendRequest(
           node,

@@ -159,8 +159,7 @@ public final class SnapshotDownload<T> {
       // A store node goes before all mirrors, because the cluster is degraded until it is done.
       long startTimeMillis = options.minLogIndex() > 0 ? 0 : environment.currentTimeMillis();
       this.fetcher =
-          new ChunkFetcher(
-              nodes, peers, manifest.revision(), startTimeMillis, options.peerPort(), this);
+          new ChunkFetcher(nodes, peers, manifest, startTimeMillis, options.peerPort(), this);
     }
 
     void start() {

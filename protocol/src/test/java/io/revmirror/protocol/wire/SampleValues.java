@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeBatchBuilder;
 import io.revmirror.engine.model.IndexField;
+import io.revmirror.engine.model.Scope;
 import io.revmirror.engine.snapshot.ChunkDescriptor;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.ParameterizedType;
@@ -25,16 +26,26 @@ import java.util.function.IntFunction;
 final class SampleValues {
   private static final Map<Class<?>, IntFunction<Object>> FACTORIES =
       Map.of(
-          boolean.class, number -> number % 2 == 0,
-          int.class, number -> number,
-          long.class, number -> (long) number,
-          double.class, number -> (double) number,
-          String.class, number -> "s" + number,
-          byte[].class, number -> new byte[] {(byte) number, 1},
-          UUID.class, number -> new UUID(number, -number),
-          IndexField.Json.class, number -> IndexField.ofJson("/" + number),
-          ChunkDescriptor.class, number -> new ChunkDescriptor(1, 2, number, 3, new byte[32]),
-          ChangeBatch.class, number -> new ChangeBatchBuilder(number, 2).build(new byte[3]));
+          boolean.class,
+          number -> number % 2 == 0,
+          int.class,
+          number -> number,
+          long.class,
+          number -> (long) number,
+          double.class,
+          number -> (double) number,
+          String.class,
+          number -> "s" + number,
+          byte[].class,
+          number -> new byte[] {(byte) number, 1},
+          UUID.class,
+          number -> new UUID(number, -number),
+          IndexField.Json.class,
+          number -> IndexField.ofJson("/" + number),
+          ChunkDescriptor.class,
+          number -> new ChunkDescriptor(1, 2, number, 3, new byte[32]),
+          ChangeBatch.class,
+          number -> new ChangeBatchBuilder(number, 2).build(new byte[3]));
 
   private final Set<Class<?>> enumClasses = new LinkedHashSet<>();
 
@@ -54,6 +65,9 @@ final class SampleValues {
       return valueClass.getEnumConstants()[1];
     }
     IntFunction<Object> factory = FACTORIES.get(valueClass);
+    if (valueClass == Scope.class) {
+      return Scope.of("s" + number);
+    }
     return factory != null ? factory.apply(number) : createRecord(valueClass);
   }
 
