@@ -21,14 +21,18 @@ A power loss is SIGKILL and the deletion of the markers, so unsynced writes surv
 | One node on the directory of a recovered copy stopped the healthy original for good (`node-on-recovered-copy`) | A node believed any peer that named its cluster as a predecessor | The successor must have a leader, and have removed the node |
 | A process that had followed one recovery of a cluster accepted a second recovery of it, without the first one's commits | It compared the second only with the old cluster's state | It compares the last cluster that it has followed; `ProcessHistoryTest` |
 | `ready` failed at once with `CLUSTER_MISMATCH` while the nodes started beside an absent one | Commands took any two cluster ids for a final answer | As for other clients, that needs an answer from every endpoint |
-| The disk of an exact clone with more elections becomes the source, and an intact majority retires its files | Raft's order of logs assumes one history | A limit. The preview names that node and reports a loss; `RecoverCommandTest` has the expected failure. |
+| The disk of an exact clone with more elections becomes the source, and an intact majority retires its files | Raft's order of logs assumes one history | Refused: the command compares the epochs of all logs first |
+| If the source was lost before it replicated, a repetition chose an older disk or asked for a backup, and ignored the retired log | A node reported only its current log | It reports its retired logs too, and a more current one refuses the run |
 | An absent node whose identity is revoked does not exit | It may not ask for the successor's status | Documented; it must stay stopped anyway |
 | A member with a disk from before the recovery never catches up (`member-on-old-disk`) | It looks like the original beside a recovered copy | Documented; it must be emptied |
 
 The first find needed a `compact`: without a checkpoint, a node without a leader does not know its predecessors, and the first attempt passed.
 
-For the clone, comparing revisions was rejected, because it catches only a shorter clone. An exact check must ask the source for its history hash at each other node's last
-known commit before any node moves. That is a new message for a case that the [assumptions](../docs/consensus.md#assumptions) exclude, and the retired files keep the commits.
+For the clone, comparing revisions catches only a shorter clone, and a history hash is gone after a compaction. So each node reports the [epochs](one-history.md) of its whole log.
+The run is refused if the source lacks a revision that a node knows to be committed, or that most voters hold, which covers lost commit hints. Within one history the first never happens,
+and the second only in the case of figure 8 of the Raft paper. Following the majority was rejected: most disks may be the clone's. Logs without epochs are compared only by their revisions.
+
+A retired log is refused instead of moved back, because that move would need its own crash-safe stages. Retiring only after the copy was rejected too: a node cannot hold two logs.
 
 ## What held
 

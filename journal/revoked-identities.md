@@ -56,3 +56,14 @@ It used both an earlier connection with an open view and new ones. Before the re
 - An idle cluster answered at once, and clients continued after a cold start and after a node had caught up from an empty disk.
 
 The Python drivers named here are in commit 0aaf42b1: `git restore --source 0aaf42b1 journal/drivers` restores them.
+
+## The administrative client
+
+It has no lasting connections and must work without a quorum, so it cannot confirm the list as a mirror does. `RevokedNodes` takes the lists from the statuses that each command collects anyway.
+
+| Rule | Against it |
+|---|---|
+| The leader's list | The revoked node claims to be the leader. |
+| The lists of most nodes | Lagging and empty nodes outvote the one that knows. |
+| The union of all lists | One lagging node blocks a reinstated identity. |
+| Chosen: the union, without the lists that are older than that of a node which no list names | A revoked node that lists all others makes commands fail while it answers. They then name the cause. |

@@ -30,6 +30,7 @@ public record RecoveryStatus(
     Topology topology,
     List<Member> configuredMembers,
     List<Integer> removedIds,
+    List<String> revokedNames,
     LogStatus log,
     long incarnationsHash,
     long committedRevision,
@@ -47,6 +48,7 @@ public record RecoveryStatus(
         Topology.readFrom(reader),
         reader.readList(Member::readFrom),
         reader.readList(ByteReader::readVarInt),
+        reader.readList(ByteReader::readString),
         LogStatus.readFrom(reader),
         reader.readLong(),
         reader.readVarLong(),
@@ -69,7 +71,8 @@ public record RecoveryStatus(
     topology.writeTo(writer);
     writer
         .writeList(configuredMembers, Member::writeTo)
-        .writeList(removedIds, (id, output) -> output.writeVarInt(id));
+        .writeList(removedIds, (id, output) -> output.writeVarInt(id))
+        .writeList(revokedNames, (name, output) -> output.writeString(name));
     log.writeTo(writer);
     writer
         .writeLong(incarnationsHash)

@@ -33,16 +33,20 @@ public final class RpcConnectionCache {
    */
   public CompletableFuture<Message> call(Endpoint endpoint, Message request, long timeoutNanos) {
     return getOrOpenConnection(endpoint)
-        .thenCompose(
-            connection ->
-                connection
-                    .call(request, timeoutNanos)
-                    .whenComplete(
-                        (_, exception) -> {
-                          if (exception != null && RpcException.from(exception).isPossiblySent()) {
-                            connection.close();
-                          }
-                        }));
+        .thenCompose(connection -> callOrClose(connection, request, timeoutNanos));
+  }
+
+  /** Like {@link #call}, on a result of {@link #getOrOpenConnection}. */
+  public static CompletableFuture<Message> callOrClose(
+      RpcConnection connection, Message request, long timeoutNanos) {
+    return connection
+        .call(request, timeoutNanos)
+        .whenComplete(
+            (_, exception) -> {
+              if (exception != null && RpcException.from(exception).isPossiblySent()) {
+                connection.close();
+              }
+            });
   }
 
   public synchronized void close() {

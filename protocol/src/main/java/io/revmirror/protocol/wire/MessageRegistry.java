@@ -9,6 +9,8 @@ import io.revmirror.protocol.admin.AddMemberRequest;
 import io.revmirror.protocol.admin.ChangedKeys;
 import io.revmirror.protocol.admin.ChangedKeysRequest;
 import io.revmirror.protocol.admin.CheckpointRequest;
+import io.revmirror.protocol.admin.LogHistory;
+import io.revmirror.protocol.admin.LogHistoryRequest;
 import io.revmirror.protocol.admin.NodeStatus;
 import io.revmirror.protocol.admin.RecoverRequest;
 import io.revmirror.protocol.admin.RecoveryStatus;
@@ -172,6 +174,8 @@ final class MessageRegistry {
           new MessageType<>(142, RecoverRequest.class, RecoverRequest::readFrom),
           new MessageType<>(143, ChangedKeysRequest.class, ChangedKeysRequest::readFrom),
           new MessageType<>(144, ChangedKeys.class, ChangedKeys::readFrom),
+          new MessageType<>(145, LogHistoryRequest.class, _ -> new LogHistoryRequest()),
+          new MessageType<>(146, LogHistory.class, LogHistory::readFrom),
           // 160 to 169: traces.
           new MessageType<>(160, TraceRequest.class, TraceRequest::readFrom),
           new MessageType<>(161, TraceReply.class, TraceReply::readFrom),

@@ -6,6 +6,7 @@ import io.revmirror.protocol.admin.AdminRequest;
 import io.revmirror.protocol.admin.ChangedKeysRequest;
 import io.revmirror.protocol.admin.CheckpointRequest;
 import io.revmirror.protocol.admin.CommitLatency;
+import io.revmirror.protocol.admin.LogHistoryRequest;
 import io.revmirror.protocol.admin.MirrorStatus;
 import io.revmirror.protocol.admin.NodeStatus;
 import io.revmirror.protocol.admin.RecoverRequest;
@@ -123,6 +124,7 @@ public final class AdminService {
           receiver.accept(membership.transferLeadership(transfer.nodeId()));
       case SafeToStopRequest check -> membership.checkSafeToStop(check, receiver);
       case RecoveryStatusRequest _ -> receiver.accept(recovery.reportStatus());
+      case LogHistoryRequest _ -> FailureReplies.sendWhenDone(recovery.readLogHistory(), receiver);
       case RecoverRequest recover -> recovery.recoverNode(recover, receiver);
       case ChangedKeysRequest keys ->
           FailureReplies.sendWhenDone(

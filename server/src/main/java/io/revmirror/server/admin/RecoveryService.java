@@ -1,5 +1,6 @@
 package io.revmirror.server.admin;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.revmirror.engine.disk.DiskTasks;
@@ -7,10 +8,12 @@ import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.Success;
+import io.revmirror.protocol.admin.LogHistory;
 import io.revmirror.protocol.admin.LogStatus;
 import io.revmirror.protocol.admin.RecoverRequest;
 import io.revmirror.protocol.admin.RecoveryPlan;
 import io.revmirror.protocol.admin.RecoveryStatus;
+import io.revmirror.protocol.cluster.ClusterHistory;
 import io.revmirror.protocol.cluster.Member;
 import io.revmirror.raft.RaftNode;
 import io.revmirror.raft.model.DiskState;
@@ -20,10 +23,12 @@ import io.revmirror.server.consensus.FailureReplies;
 import io.revmirror.server.consensus.NodeContext;
 import io.revmirror.server.consensus.RaftDriver;
 import io.revmirror.server.disk.RecoveryRecord;
+import io.revmirror.server.state.BatchMetadata;
 import io.revmirror.server.storage.NodeStorage;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +66,26 @@ final class RecoveryService {
 
   Message reportStatus() {
     return isLeaving ? createLeavingFailure() : createStatus();
+  }
+
+  CompletableFuture<LogHistory> readLogHistory() {
+    long appliedRevision = storage.getFeed().getRevision();
+    AtomicReference<ClusterHistory> history =
+        new AtomicReference<>(driver.getReplica().getState().getHistory());
+    return storage
+        .getFeed()
+        .scanLog(
+            appliedRevision + 1,
+            batch -> {
+              if (batch.getRevision() > appliedRevision) {
+                BatchMetadata metadata = BatchMetadata.decode(batch);
+                history.updateAndGet(
+                    previous -> metadata.extendHistory(previous, batch.getBaseRevision()));
+              }
+              return true;
+            })
+        .thenCompose(_ -> storage.submitTask(storage.getDirectory()::listRetiredLogs))
+        .thenApply(retiredLogs -> new LogHistory(requireNonNull(history.get()), retiredLogs));
   }
 
   void recoverNode(RecoverRequest request, Consumer<Message> receiver) {
@@ -119,6 +144,7 @@ final class RecoveryService {
             .map(entry -> new Member(entry.getKey(), entry.getValue(), false))
             .toList(),
         raft.getMembership().removedIds(),
+        List.copyOf(raft.getMembership().revokedNames()),
         new LogStatus(
             position.term(),
             position.index(),

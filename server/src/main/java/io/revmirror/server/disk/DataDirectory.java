@@ -5,9 +5,12 @@ import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.disk.Disk;
 import io.revmirror.engine.disk.DiskFile;
 import io.revmirror.engine.disk.SnapshotFileWriter;
+import io.revmirror.protocol.admin.LogHistory.RetiredLog;
+import io.revmirror.raft.model.LogPosition;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
@@ -184,11 +187,26 @@ public final class DataDirectory implements Closeable {
     if (hardState != null) {
       Path retiredPath = createRetiredDirectory();
       writeRecord(retiredPath, HARD_STATE_FILE, hardState);
-      RecoveryRecord record = RecoveryRecord.ofPredecessors(recovery.predecessorIds());
+      RecoveryRecord record = recovery.toRetiredRecord();
       writeRecord(
           retiredPath, RECOVERY_FILE, createRecoveryFile(hardState.identity().clusterId(), record));
     }
     retireFiles(listDataFiles(""));
+  }
+
+  /** Returns the logs of {@link #retireDataFiles} whose subdirectories still exist. */
+  public List<RetiredLog> listRetiredLogs() throws IOException {
+    List<UUID> clusterIds = new ArrayList<>(recovery.predecessorIds());
+    clusterIds.add(identity.clusterId());
+    List<RetiredLog> logs = new ArrayList<>();
+    for (UUID clusterId : clusterIds) {
+      Path retiredPath = getRetiredPath(clusterId);
+      LogPosition position = readRecovery(disk, retiredPath).position();
+      if (position.index() > 0) {
+        logs.add(new RetiredLog(retiredPath.toString(), position.term(), position.index()));
+      }
+    }
+    return logs;
   }
 
   /** Keeps the quarantined files, which a node deletes once it counts as undamaged. */
@@ -210,8 +228,12 @@ public final class DataDirectory implements Closeable {
     sync();
   }
 
+  private Path getRetiredPath(UUID successorId) {
+    return path.resolve(RETIRED_DIRECTORY_PREFIX + successorId);
+  }
+
   private Path createRetiredDirectory() throws IOException {
-    Path retiredPath = path.resolve(RETIRED_DIRECTORY_PREFIX + identity.clusterId());
+    Path retiredPath = getRetiredPath(identity.clusterId());
     disk.createDirectories(retiredPath);
     return retiredPath;
   }

@@ -75,6 +75,11 @@ public record RecoveryRecord(
     return plan == null ? 0 : plan.term();
   }
 
+  /** Returns the record of the subdirectory that receives the log. It keeps {@code position}. */
+  RecoveryRecord toRetiredRecord() {
+    return new RecoveryRecord(predecessorIds, Stage.COMPLETE, null, false, position, List.of());
+  }
+
   public RecoveryRecord withStage(Stage newStage) {
     return new RecoveryRecord(predecessorIds, newStage, plan, wasIntact, position, foundingEntries);
   }

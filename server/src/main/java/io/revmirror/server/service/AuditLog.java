@@ -9,6 +9,7 @@ import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.admin.AdminRequest;
+import io.revmirror.protocol.admin.LogHistoryRequest;
 import io.revmirror.protocol.admin.RecoveryStatusRequest;
 import io.revmirror.protocol.admin.SafeToStopRequest;
 import io.revmirror.protocol.admin.StatusRequest;
@@ -86,6 +87,7 @@ public final class AuditLog {
     } else if (request instanceof AdminRequest
         && !(request instanceof StatusRequest
             || request instanceof RecoveryStatusRequest
+            || request instanceof LogHistoryRequest
             || request instanceof SafeToStopRequest)) {
       description = request.toString();
     }

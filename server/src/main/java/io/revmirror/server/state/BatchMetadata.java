@@ -5,6 +5,7 @@ import io.revmirror.engine.batch.EtcdDeletion;
 import io.revmirror.engine.batch.OriginSection;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.protocol.cluster.ClusterHistory;
 import io.revmirror.protocol.read.SkippedRange;
 import java.util.Arrays;
 import java.util.List;
@@ -47,6 +48,18 @@ public record BatchMetadata(
       @Nullable SkippedRange skippedRange,
       List<EtcdDeletion> etcdDeletions) {
     this(clockMillis, mark, compactRevision, sessionChanges, skippedRange, etcdDeletions, 0, null);
+  }
+
+  /** Returns {@code history} after this metadata's batch, which follows {@code baseRevision}. */
+  public ClusterHistory extendHistory(ClusterHistory history, long baseRevision) {
+    ClusterHistory extended =
+        epochId == 0 ? history : history.withEpoch(new ClusterHistory.Epoch(epochId, baseRevision));
+    if (skippedRange == null) {
+      return extended;
+    }
+    return predecessorId == null
+        ? extended.withSkippedRanges(List.of(skippedRange))
+        : extended.createSuccessor(predecessorId, skippedRange);
   }
 
   /** Returns a copy of {@code batch} that starts an epoch. The history hash does not change. */

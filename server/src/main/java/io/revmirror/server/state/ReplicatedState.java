@@ -71,16 +71,7 @@ public final class ReplicatedState {
   public BatchMark apply(ChangeBatch batch, Runnable onHistoryUpdated) {
     BatchMetadata metadata = BatchMetadata.decode(batch);
     SkippedRange range = metadata.skippedRange();
-    if (metadata.epochId() != 0) {
-      history =
-          history.withEpoch(new ClusterHistory.Epoch(metadata.epochId(), batch.getBaseRevision()));
-    }
-    if (range != null) {
-      history =
-          metadata.predecessorId() == null
-              ? history.withSkippedRanges(List.of(range))
-              : history.createSuccessor(metadata.predecessorId(), range);
-    }
+    history = metadata.extendHistory(history, batch.getBaseRevision());
     onHistoryUpdated.run();
     if (range != null) {
       // A read at a skipped revision saw lost commits, so it must not pass validation.

@@ -12,7 +12,6 @@ import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.admin.RecoveryOptions;
 import io.revmirror.client.admin.RecoveryReport;
 import io.revmirror.client.internal.admin.DefaultAdminClient;
-import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.engine.disk.SimulatedDisk;
 import io.revmirror.protocol.admin.NodeStatus;
 import io.revmirror.protocol.admin.RecoverRequest;
@@ -33,6 +32,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -275,6 +275,33 @@ class RecoverCommandTest extends RecoveryFixture {
     assertThat(retired.log()).isEqualTo(before.log());
   }
 
+  /** Node 4 retires the last copy of the saved commits. Node 2 may have an old disk. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retiredLogIsUsedIfTheSourceIsLostBeforeItReplicates(boolean hasOldDisk) throws IOException {
+    SimulatedDisk.Image oldDisk = fleet.getNodeMachine(2).getDisk().copyImage();
+    putValuesInNewProcess("saved later", 1, /* compacts= */ false);
+    rebootWithOutdatedNode();
+    List.of(2, 3).forEach(this::wipeDisk);
+    if (hasOldDisk) {
+      fleet.getNodeMachine(2).getDisk().restoreImage(oldDisk);
+    }
+    startNodes(List.of(2, 3));
+    killRunAfter(REMAINING_IDS.size());
+    fleet.getNodeMachine(1).losePower();
+    fleet.runInterval(3);
+    Path retiredDirectory = Path.of("/data/retired-by-" + getStatus(4).clusterId());
+    List<Integer> absentIds = List.of(1, 5);
+
+    assertRecoveryRefused(absentIds, "node 4 in " + retiredDirectory + "; start each of these");
+
+    fleet.getNodeMachine(4).killProcess();
+    fleet.startNode(
+        fleet.createConfig(4).withStorage(StorageConfig.createDefault(retiredDirectory)));
+    assertThat(recoverWithout(absentIds).plan().sourceId()).isEqualTo(4);
+    assertThat(readValue(connectClient())).contains("saved later");
+  }
+
   @Test
   void nodesRestartWithTheConfiguredIdOfThePredecessor() throws IOException {
     rebootOnly(REMAINING_IDS);
@@ -386,8 +413,10 @@ class RecoverCommandTest extends RecoveryFixture {
   }
 
   /** The clone has held more elections, so Raft's order of logs prefers its disk. */
-  @Test
-  void diskOfAnExactCloneIsNotTheSource() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"10, true", "10, false", "2, true", "2, false"})
+  void diskOfAnExactCloneIsNotTheSource(int cloneCommitCount, boolean isCompacted)
+      throws IOException {
     nodeIds.forEach(id -> fleet.getNodeMachine(id).losePower());
     List<SimulatedDisk.Image> originals =
         nodeIds.stream().map(id -> fleet.getNodeMachine(id).getDisk().copyImage()).toList();
@@ -395,37 +424,36 @@ class RecoverCommandTest extends RecoveryFixture {
     for (int nodeId : nodeIds) {
       waitForResult(admin.transferLeadership(nodeId, TIMEOUT));
     }
-    putValuesInNewProcess("clone", 10);
+    putValuesInNewProcess("clone", cloneCommitCount, isCompacted);
     nodeIds.forEach(id -> fleet.getNodeMachine(id).losePower());
     REMAINING_IDS.forEach(
         id -> fleet.getNodeMachine(id).getDisk().restoreImage(originals.get(id - 1)));
     SimulatedDisk.Image clone = fleet.getNodeMachine(5).getDisk().copyImage();
     fleet.getNodeMachine(5).getDisk().restoreImage(originals.getLast());
     startNodes(nodeIds);
-    putValuesInNewProcess("saved", 5);
+    putValuesInNewProcess("saved", 5, isCompacted);
     nodeIds.forEach(id -> fleet.getNodeMachine(id).killProcess());
     wipeDisk(5);
     fleet.getNodeMachine(5).getDisk().restoreImage(clone);
     rebootOnly(List.of(1, 2, 3, 5));
 
-    RecoveryPlan preview =
-        waitForResult(admin.previewRecovery(RecoveryOptions.ofAbsentIds(List.of(4)))).plan();
+    assertRecoveryRefused(
+        List.of(4), "node 5 has the most current log, but lacks saved commits of nodes [1, 2, 3]");
 
-    // A limit: docs/consensus.md, Assumptions.
-    ExpectedFailure.assertFails("5", () -> assertThat(preview.sourceId()).isNotEqualTo(5));
-    assertThat(preview.hasIntactMajority()).isFalse();
-    assertThat(preview.retiredIds()).containsExactly(1, 2, 3);
+    assertThat(List.of(1, 2, 3)).allMatch(id -> getStatus(id).clusterId().equals(firstClusterId));
     fleet.getNodeMachine(5).losePower();
     assertRecovered(recoverWithout(List.of(4, 5)).plan().clusterId(), List.of(1, 2, 3));
   }
 
-  private void putValuesInNewProcess(String value, int commitCount) {
+  private void putValuesInNewProcess(String value, int commitCount, boolean compacts) {
     Machine machine = new Machine(value, fleet.scheduler, fleet.network);
     StoreClient client =
         runTask(
             () -> fleet.configureBuilder(StoreClient.builder(), machine.startProcess()).connect());
     IntStream.range(0, commitCount).forEach(_ -> putValue(client, value));
-    waitForResult(admin.compact(TIMEOUT));
+    if (compacts) {
+      waitForResult(admin.compact(TIMEOUT));
+    }
     machine.killProcess();
   }
 

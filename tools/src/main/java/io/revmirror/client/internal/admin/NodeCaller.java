@@ -15,10 +15,12 @@ import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.admin.RecoveryStatusRequest;
 import io.revmirror.protocol.admin.StatusRequest;
 import io.revmirror.protocol.cluster.Hello;
+import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.rpc.RpcConnectionCache;
 import io.revmirror.protocol.rpc.RpcException;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.protocol.security.Identity;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -36,6 +38,10 @@ final class NodeCaller {
   private static final long CONNECT_TIMEOUT_NANOS = SECONDS.toNanos(2);
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
 
+  /** A reply, and the identity in the certificate of the node that sent it. */
+  record Answer<T extends Message>(T reply, Identity identity) {}
+
+  private final RevokedNodes revokedNodes = new RevokedNodes();
   private final Environment environment;
   private final EventLoop loop;
   private final RpcConnectionCache statusConnections;
@@ -72,43 +78,71 @@ final class NodeCaller {
                     : exception));
   }
 
+  RevokedNodes getRevokedNodes() {
+    return revokedNodes;
+  }
+
+  /** Sends nothing to a node whose certificate is known to be revoked. */
   <T extends Message> CompletableFuture<T> callNode(
+      Endpoint endpoint, Message request, Class<T> replyType, long timeoutNanos) {
+    return queryNode(endpoint, request, replyType, timeoutNanos).thenApply(Answer::reply);
+  }
+
+  /** Unlike other requests, one for a status reaches a revoked node, so the caller checks it. */
+  <T extends Message> CompletableFuture<Answer<T>> queryNode(
       Endpoint endpoint, Message request, Class<T> replyType, long timeoutNanos) {
     return translateFailure(sendRequest(endpoint, request, timeoutNanos))
         .thenApply(
-            reply -> {
-              if (reply instanceof Failure failure) {
+            answer -> {
+              if (answer.reply() instanceof Failure failure) {
                 throw Failures.fromCode(failure.code(), failure.message());
               }
-              return replyType.cast(reply);
+              return new Answer<>(replyType.cast(answer.reply()), answer.identity());
             });
   }
 
-  private CompletableFuture<Message> sendRequest(
+  private CompletableFuture<Answer<Message>> sendRequest(
       Endpoint endpoint, Message request, long timeoutNanos) {
     if (request instanceof StatusRequest) {
       // Only a request shows that the node of an idle connection has rebooted.
-      return statusConnections
-          .call(endpoint, request, timeoutNanos)
+      return sendOn(statusConnections, endpoint, request, timeoutNanos)
           .exceptionallyCompose(
               exception ->
                   isConnectionLost(RpcException.from(exception))
-                      ? statusConnections.call(endpoint, request, timeoutNanos)
+                      ? sendOn(statusConnections, endpoint, request, timeoutNanos)
                       : CompletableFuture.failedFuture(exception));
     }
     RpcConnectionCache connection = createConnections(clusterId);
-    return connection
+    return sendOn(connection, endpoint, request, timeoutNanos)
+        .whenComplete((_, _) -> connection.close());
+  }
+
+  private CompletableFuture<Answer<Message>> sendOn(
+      RpcConnectionCache connections, Endpoint endpoint, Message request, long timeoutNanos) {
+    return connections
         .getOrOpenConnection(endpoint)
         .thenCompose(
-            opened ->
-                request instanceof RecoveryStatusRequest
-                        && !opened.getWireVersion().isAtLeast(WireVersion.V0_6_0)
-                    ? CompletableFuture.completedFuture(
-                        new Failure(
-                            ErrorCode.UNSUPPORTED_VERSION,
-                            "recover needs 0.6.0 on every running node; upgrade " + endpoint))
-                    : connection.call(endpoint, request, timeoutNanos))
-        .whenComplete((_, _) -> connection.close());
+            connection -> {
+              Failure refusal = findRefusal(connection, request);
+              return (refusal == null
+                      ? RpcConnectionCache.callOrClose(connection, request, timeoutNanos)
+                      : CompletableFuture.<Message>completedFuture(refusal))
+                  .thenApply(reply -> new Answer<>(reply, connection.getIdentity()));
+            });
+  }
+
+  private @Nullable Failure findRefusal(RpcConnection connection, Message request) {
+    if (request instanceof RecoveryStatusRequest) {
+      return connection.getWireVersion().isAtLeast(WireVersion.V0_6_0)
+          ? null
+          : new Failure(
+              ErrorCode.UNSUPPORTED_VERSION,
+              "recover needs 0.6.0 on every running node; upgrade " + connection.getEndpoint());
+    }
+    return request instanceof StatusRequest || !revokedNodes.isRevoked(connection.getIdentity())
+        ? null
+        : new Failure(
+            ErrorCode.UNAVAILABLE, RevokedNodes.describeRefusal(connection.getIdentity()));
   }
 
   private static boolean isConnectionLost(RpcException failure) {

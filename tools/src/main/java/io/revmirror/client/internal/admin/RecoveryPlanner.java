@@ -2,18 +2,23 @@ package io.revmirror.client.internal.admin;
 
 import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNull;
 
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.admin.LogHistory;
+import io.revmirror.protocol.admin.LogHistory.RetiredLog;
 import io.revmirror.protocol.admin.RecoverRequest;
 import io.revmirror.protocol.admin.RecoveryPlan;
 import io.revmirror.protocol.admin.RecoveryStatus;
 import io.revmirror.protocol.cluster.Member;
 import io.revmirror.protocol.cluster.Topology;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -29,12 +34,18 @@ final class RecoveryPlanner {
           .thenComparing(comparingInt(RecoveryStatus::nodeId).reversed());
 
   private final List<RecoveryStatus> nodes;
+  private final Map<Integer, LogHistory> historiesById;
   private final List<Integer> absentIds;
   private final RecoveryStatus source;
 
-  /** Throws if the nodes have no log, or logs of unrelated clusters. */
-  RecoveryPlanner(List<RecoveryStatus> nodes, List<Integer> absentIds) {
+  /**
+   * Throws if the nodes have no log, logs of unrelated clusters, or a retired log that is more
+   * current than every other.
+   */
+  RecoveryPlanner(
+      List<RecoveryStatus> nodes, Map<Integer, LogHistory> historiesById, List<Integer> absentIds) {
     this.nodes = nodes;
+    this.historiesById = historiesById;
     this.absentIds = absentIds;
     List<RecoveryStatus> candidates =
         nodes.stream().filter(node -> hasLog(node) && !isContinuedByAnother(node)).toList();
@@ -47,6 +58,7 @@ final class RecoveryPlanner {
                       .map(node -> "node " + node.nodeId() + " of " + node.getLogClusterId())
                       .collect(Collectors.joining(", "))));
     }
+    requireNoMoreCurrentRetiredLog(candidates);
     source = candidates.stream().max(LOG_ORDER).orElseThrow(RecoveryPlanner::createNoLogFailure);
   }
 
@@ -71,7 +83,9 @@ final class RecoveryPlanner {
         && !hasMajority(RecoveryStatus::isDamaged);
   }
 
+  /** Throws if the plan would discard commits that were saved in another history. */
   RecoveryPlan createPlan() {
+    requireSavedCommitsInSource();
     long term = findMaximum(nodes, node -> node.topology().term()) + 2;
     List<RecoveryStatus> keptNodes = nodes.stream().filter(this::hasPrefixOfSource).toList();
     return new RecoveryPlan(
@@ -117,6 +131,55 @@ final class RecoveryPlanner {
     return new UUID(
         (hash.getMostSignificantBits() & ~0xF000L) | (Topology.RESTORED_ID_VERSION << 12),
         hash.getLeastSignificantBits());
+  }
+
+  /** A node retires its log before it has copied the source's, which can be lost meanwhile. */
+  private void requireNoMoreCurrentRetiredLog(List<RecoveryStatus> candidates) {
+    List<String> clauses = new ArrayList<>();
+    for (RecoveryStatus node : nodes) {
+      for (RetiredLog retired : getHistory(node).retiredLogs()) {
+        if (candidates.stream().allMatch(other -> retired.isMoreCurrentThan(other.log()))) {
+          clauses.add("node %d in %s".formatted(node.nodeId(), retired.directory()));
+        }
+      }
+    }
+    if (!clauses.isEmpty()) {
+      throw Failures.fromCode(
+          ErrorCode.PRECONDITION_FAILED,
+          "an earlier recovery retired logs that are more current than all others: %s; start each of these nodes with that path as its data directory, and repeat the command"
+              .formatted(String.join(", ", clauses)));
+    }
+  }
+
+  /**
+   * Within one history, the most current log has every saved commit. A clone of the cluster can
+   * have held more elections, and no disk shows which of two histories is the original.
+   */
+  private void requireSavedCommitsInSource() {
+    Predicate<RecoveryStatus> hasOtherCommit =
+        node -> isMissingInSource(node, node.log().revision());
+    if (hasMajority(hasOtherCommit)
+        || nodes.stream().anyMatch(node -> isMissingInSource(node, node.committedRevision()))) {
+      throw Failures.fromCode(
+          ErrorCode.HISTORY_MISMATCH,
+          "node %d has the most current log, but lacks saved commits of nodes %s, so their disks are from different copies of the cluster; stop the nodes of the wrong copy, and empty their data directories or pass them as absent"
+              .formatted(
+                  source.nodeId(),
+                  nodes.stream().filter(hasOtherCommit).map(RecoveryStatus::nodeId).toList()));
+    }
+  }
+
+  /** Returns whether the source lacks the commit that {@code node} has at {@code revision}. */
+  private boolean isMissingInSource(RecoveryStatus node, long revision) {
+    long commonRevision =
+        getHistory(node).history().findLastCommonRevision(getHistory(source).history());
+    return hasLog(node)
+        && node.getLogClusterId().equals(source.getLogClusterId())
+        && revision > Math.min(commonRevision, source.log().revision());
+  }
+
+  private LogHistory getHistory(RecoveryStatus node) {
+    return requireNonNull(historiesById.get(node.nodeId()));
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.revmirror.client.internal.admin;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.toMap;
 
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.admin.RecoveryOptions;
@@ -13,6 +14,8 @@ import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Success;
 import io.revmirror.protocol.admin.ChangedKeys;
 import io.revmirror.protocol.admin.ChangedKeysRequest;
+import io.revmirror.protocol.admin.LogHistory;
+import io.revmirror.protocol.admin.LogHistoryRequest;
 import io.revmirror.protocol.admin.RecoveryPlan;
 import io.revmirror.protocol.admin.RecoveryStatus;
 import io.revmirror.protocol.read.DelayProbe;
@@ -21,6 +24,7 @@ import io.revmirror.protocol.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -127,7 +131,24 @@ final class RecoveryRun {
     survey.requireComplete(options.absentIds());
     // Later rounds find the other members through these, and skip those that were removed.
     endpoints = nodes.stream().map(survey::getEndpoint).toList();
-    RecoveryPlanner planner = new RecoveryPlanner(nodes, options.absentIds());
+    return NodeCaller.collectResults(
+            nodes.stream().map(node -> queryHistory(survey, node)).toList())
+        .thenApply(
+            entries -> entries.stream().collect(toMap(Map.Entry::getKey, Map.Entry::getValue)))
+        .thenApply(historiesById -> new RecoveryPlanner(nodes, historiesById, options.absentIds()))
+        .thenComposeAsync(planner -> runPlan(survey, planner), caller.getLoop());
+  }
+
+  private CompletableFuture<Map.Entry<Integer, LogHistory>> queryHistory(
+      RecoverySurvey survey, RecoveryStatus node) {
+    return caller
+        .callNode(
+            survey.getEndpoint(node), new LogHistoryRequest(), LogHistory.class, CALL_TIMEOUT_NANOS)
+        .thenApply(history -> Map.entry(node.nodeId(), history));
+  }
+
+  private CompletableFuture<RecoveryReport> runPlan(
+      RecoverySurvey survey, RecoveryPlanner planner) {
     requireExpectedCluster(planner);
     if (planner.canElectLeader()) {
       throw isPreview
@@ -142,7 +163,7 @@ final class RecoveryRun {
     reportProgress(
         "founding cluster %s from the log of node %d, which ends at revision %d"
             .formatted(plan.clusterId(), plan.sourceId(), plan.lastRevision()));
-    List<RecoveryStatus> otherNodes = new ArrayList<>(nodes);
+    List<RecoveryStatus> otherNodes = new ArrayList<>(survey.listNodes());
     otherNodes.remove(planner.getSource());
     return NodeCaller.collectResults(
             otherNodes.stream().map(node -> moveNode(survey, planner, plan, node)).toList())

@@ -32,6 +32,7 @@ final class RecoverySurvey {
   private final NodeCaller caller;
   private final Map<Endpoint, RecoveryStatus> statuses = new LinkedHashMap<>();
   private final Map<Endpoint, RevmirrorException> failures = new LinkedHashMap<>();
+  private final Map<Endpoint, RevokedNodes.Report> revocationReports = new LinkedHashMap<>();
 
   private RecoverySurvey(NodeCaller caller) {
     this.caller = caller;
@@ -122,6 +123,7 @@ final class RecoverySurvey {
           : CompletableFuture.completedFuture(this);
     }
     return NodeCaller.collectResults(endpoints.stream().map(this::queryEndpoint).toList())
+        .thenRun(this::ignoreRevokedNodes)
         .thenCompose(
             _ ->
                 queryEndpoints(
@@ -132,13 +134,32 @@ final class RecoverySurvey {
                         .toList()));
   }
 
+  private void ignoreRevokedNodes() {
+    caller.getRevokedNodes().update(List.copyOf(revocationReports.values()));
+    revocationReports.forEach(
+        (endpoint, report) -> {
+          if (caller.getRevokedNodes().isRevoked(report.identity())) {
+            statuses.remove(endpoint);
+            failures.put(
+                endpoint,
+                Failures.fromCode(
+                    ErrorCode.UNAVAILABLE, RevokedNodes.describeRefusal(report.identity())));
+          }
+        });
+  }
+
   private CompletableFuture<Endpoint> queryEndpoint(Endpoint endpoint) {
     return caller
-        .callNode(endpoint, new RecoveryStatusRequest(), RecoveryStatus.class, TIMEOUT_NANOS)
+        .queryNode(endpoint, new RecoveryStatusRequest(), RecoveryStatus.class, TIMEOUT_NANOS)
         .handleAsync(
-            (status, exception) -> {
+            (answer, exception) -> {
               if (exception == null) {
+                RecoveryStatus status = answer.reply();
                 statuses.put(endpoint, status);
+                revocationReports.put(
+                    endpoint,
+                    new RevokedNodes.Report(
+                        answer.identity(), status.log().index(), status.revokedNames()));
               } else if (Futures.unwrapFailure(exception) instanceof RevmirrorException failure
                   && failure.getCode() != ErrorCode.UNSUPPORTED_VERSION) {
                 failures.put(endpoint, failure);

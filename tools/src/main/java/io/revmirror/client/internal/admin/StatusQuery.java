@@ -16,6 +16,7 @@ import io.revmirror.protocol.admin.StatusRequest;
 import io.revmirror.protocol.cluster.ClusterSelector;
 import io.revmirror.protocol.cluster.Member;
 import io.revmirror.protocol.cluster.Welcome;
+import io.revmirror.protocol.security.Identity;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -141,7 +142,7 @@ final class StatusQuery {
           "none of " + selector.endpoints() + " is in cluster " + clusterId);
     }
     caller.setClusterId(clusterId);
-    List<NodeReport> ownReports =
+    List<NodeReport> clusterReports =
         reports.stream()
             .map(
                 report ->
@@ -151,6 +152,7 @@ final class StatusQuery {
                             "the endpoint belongs to cluster " + toAnswer(report).clusterId())
                         : report)
             .toList();
+    List<NodeReport> ownReports = ignoreRevokedNodes(clusterReports, List.of());
     return findNewestStatus(ownReports)
         .map(newest -> queryMembersOf(newest, ownReports))
         .orElseGet(() -> CompletableFuture.completedFuture(ownReports));
@@ -164,6 +166,7 @@ final class StatusQuery {
             members.stream()
                 .map(member -> queryMember(source.clusterId(), member, knownReports))
                 .toList())
+        .thenApply(reports -> ignoreRevokedNodes(reports, knownReports))
         .thenCompose(
             reports ->
                 findNewestStatus(reports)
@@ -177,6 +180,38 @@ final class StatusQuery {
                                 newest,
                                 Stream.concat(knownReports.stream(), reports.stream()).toList()))
                     .orElseGet(() -> CompletableFuture.completedFuture(reports)));
+  }
+
+  /** Returns {@code reports} without the statuses of the nodes that any report lists as revoked. */
+  private List<NodeReport> ignoreRevokedNodes(
+      List<NodeReport> reports, List<NodeReport> earlierReports) {
+    RevokedNodes revokedNodes = caller.getRevokedNodes();
+    revokedNodes.update(
+        Stream.concat(earlierReports.stream(), reports.stream())
+            .flatMap(report -> Stream.ofNullable(toRevocationReport(report)))
+            .toList());
+    return reports.stream()
+        .map(
+            report -> {
+              Identity identity = DefaultNodeReport.getIdentity(report);
+              return revokedNodes.isRevoked(identity)
+                  ? new DefaultNodeReport(
+                      report.id(),
+                      report.endpoint(),
+                      NodeRole.UNREACHABLE,
+                      RevokedNodes.describeRefusal(identity),
+                      null)
+                  : report;
+            })
+        .toList();
+  }
+
+  private static RevokedNodes.@Nullable Report toRevocationReport(NodeReport report) {
+    NodeStatus status = DefaultNodeReport.getStatus(report);
+    return status == null
+        ? null
+        : new RevokedNodes.Report(
+            DefaultNodeReport.getIdentity(report), status.log().index(), status.revokedNames());
   }
 
   private static Optional<NodeStatus> findNewestStatus(List<NodeReport> reports) {
@@ -219,18 +254,17 @@ final class StatusQuery {
           "the endpoint belongs to node " + status.nodeId() + " of cluster " + status.clusterId(),
           null);
     }
-    return new DefaultNodeReport(
-        member.id(), report.endpoint(), report.role(), report.detail(), status);
+    return status != null
+        ? report
+        : new DefaultNodeReport(
+            member.id(), report.endpoint(), report.role(), report.detail(), null);
   }
 
   private CompletableFuture<NodeReport> queryNode(
       Endpoint endpoint, Consumer<RevmirrorException> onDenial) {
     return caller
-        .callNode(endpoint, new StatusRequest(), NodeStatus.class, TIMEOUT_NANOS)
-        .<NodeReport>thenApply(
-            status ->
-                new DefaultNodeReport(
-                    status.nodeId(), endpoint, status.role(), status.detail(), status))
+        .queryNode(endpoint, new StatusRequest(), NodeStatus.class, TIMEOUT_NANOS)
+        .<NodeReport>thenApply(answer -> new DefaultNodeReport(endpoint, answer))
         .exceptionally(
             exception -> {
               if (!(Futures.unwrapFailure(exception) instanceof RevmirrorException failure)

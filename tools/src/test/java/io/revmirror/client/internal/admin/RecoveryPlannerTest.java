@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.admin.LogHistory;
 import io.revmirror.protocol.admin.LogStatus;
 import io.revmirror.protocol.admin.RecoveryPlan;
 import io.revmirror.protocol.admin.RecoveryStatus;
+import io.revmirror.protocol.cluster.ClusterHistory;
 import io.revmirror.protocol.cluster.Member;
 import io.revmirror.protocol.cluster.Topology;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -71,7 +74,9 @@ class RecoveryPlannerTest {
   }
 
   private static RecoveryPlan createPlan(RecoveryStatus... nodes) {
-    return new RecoveryPlanner(List.of(nodes), List.of(3)).createPlan();
+    LogHistory history = new LogHistory(ClusterHistory.EMPTY, List.of());
+    return new RecoveryPlanner(List.of(nodes), Map.of(1, history, 2, history), List.of(3))
+        .createPlan();
   }
 
   private static RecoveryStatus createStatus(
@@ -84,6 +89,7 @@ class RecoveryPlannerTest {
         null,
         new Topology(log.term(), 0, MEMBERS),
         MEMBERS,
+        List.of(),
         List.of(),
         log,
         incarnationsHash,
