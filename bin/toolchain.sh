@@ -119,6 +119,28 @@ build_if_outdated() {
   ) 9>"$BUILD_DIRECTORY/lock" </dev/null >&2
 }
 
+# Builds the distribution in directory $1, with the jars of module $2 in its subdirectory $2-lib.
+build_installation() {
+  rm -rf cli/target/revmirror-*-bin "$2"/target/{lib,revmirror-*.jar}
+  run_maven --quiet --threads 1C --projects "$2" --also-make -DskipTests package
+  cp -R cli/target/revmirror-*-bin/revmirror-*/. "$1"
+  cp -R "$2/target/lib" "$1/$2-lib"
+  cp "$2/target/revmirror-$2"-*.jar "$1/$2-lib"
+  "$1/bin/revmirror" archive-classes --commands-only
+}
+
+# Creates the nodes' AOT cache in installation .build/$1, unless it exists or
+# REVMIRROR_SKIP_TRAINING is set. That takes longer than a build, so only measurements wait for it.
+ensure_aot_cache() {
+  if [[ -n ${REVMIRROR_SKIP_TRAINING:-} ]]; then return; fi
+  (
+    flock 9
+    if ! compgen -G "$BUILD_DIRECTORY/$1/lib/server-*.aot" >/dev/null; then
+      "$BUILD_DIRECTORY/$1/bin/revmirror" archive-classes 9>&-
+    fi
+  ) 9>"$BUILD_DIRECTORY/lock" </dev/null >&2
+}
+
 if ! JAVA_HOME=$(find_jdk); then
   install_jdk
   JAVA_HOME=$(find_jdk)

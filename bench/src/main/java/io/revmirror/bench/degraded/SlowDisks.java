@@ -14,7 +14,7 @@ final class SlowDisks implements AutoCloseable {
   private final TemporaryDirectory directory;
   private final Path agentJar;
 
-  /** The jar has only a manifest, because a child JVM has this JVM's class path. */
+  /** The jar has only a manifest, which refers to the classes of the benchmarks. */
   SlowDisks() throws IOException {
     directory = new TemporaryDirectory();
     agentJar = directory.getPath().resolve("agent.jar");
@@ -24,6 +24,8 @@ final class SlowDisks implements AutoCloseable {
             "1.0",
             "Agent-Class",
             SyncDelayAgent.class.getName(),
+            "Class-Path",
+            SyncDelayAgent.class.getProtectionDomain().getCodeSource().getLocation().toString(),
             "Can-Retransform-Classes",
             "true")
         .forEach(manifest.getMainAttributes()::putValue);

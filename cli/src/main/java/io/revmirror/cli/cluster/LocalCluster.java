@@ -11,6 +11,7 @@ import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.admin.NodeRole;
 import io.revmirror.protocol.admin.NodeStatus;
+import io.revmirror.protocol.security.TlsConfig;
 import io.revmirror.server.NodeConfig;
 import io.revmirror.server.StoreNode;
 import io.revmirror.server.disk.DataDirectory;
@@ -26,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** A cluster of background processes on loopback, with each node under {@code node-N}. */
 public final class LocalCluster implements AutoCloseable {
@@ -37,7 +39,8 @@ public final class LocalCluster implements AutoCloseable {
   private final ClusterLayout layout;
   private final Map<Link, Endpoint> peerEndpoints = new HashMap<>();
   private final List<NodeProcess> processes;
-  private final List<String> serverOptions = new ArrayList<>();
+  private @Nullable Path certificateDirectory;
+  private @Nullable TlsConfig adminTlsConfig;
   private boolean isDetached;
 
   private LocalCluster(Path directory, ClusterLayout layout) throws IOException {
@@ -83,6 +86,17 @@ public final class LocalCluster implements AutoCloseable {
   /** Makes one node dial another at {@code endpoint}, such as a proxy, from its next start. */
   public void setPeerEndpoint(int fromNodeId, int toNodeId, Endpoint endpoint) {
     peerEndpoints.put(new Link(fromNodeId, toNodeId), endpoint);
+  }
+
+  /** Makes node N use {@code certificateDirectory/node-N}, from its next start. */
+  public void enableTls(Path certificateDirectory, TlsConfig adminTlsConfig) {
+    this.certificateDirectory = certificateDirectory;
+    this.adminTlsConfig = adminTlsConfig;
+  }
+
+  /** Appends {@code options} to those of the node's JVM, from its next start. */
+  public void addJvmOptions(int nodeId, List<String> options) {
+    getProcess(nodeId).addJvmOptions(options);
   }
 
   /** Runs nodes started afterward in their own sessions. */
@@ -141,14 +155,14 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Waits until there is a leader, and returns its id. */
   public int waitForLeader() {
-    try (AdminClient admin = AdminClient.create(getEndpoints(), null)) {
+    try (AdminClient admin = AdminClient.create(getEndpoints(), adminTlsConfig)) {
       return admin.waitForLeader(START_TIMEOUT).join().id();
     }
   }
 
   /** Waits until every node is verified and has caught up. */
   public void waitUntilReady() {
-    try (AdminClient admin = AdminClient.create(getEndpoints(), null)) {
+    try (AdminClient admin = AdminClient.create(getEndpoints(), adminTlsConfig)) {
       admin.waitUntilReady(START_TIMEOUT).join();
     }
   }
@@ -183,7 +197,10 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private List<String> getServerOptions(int nodeId) {
-    List<String> options = new ArrayList<>(serverOptions);
+    List<String> options = new ArrayList<>();
+    if (certificateDirectory != null) {
+      options.add("--tls-dir=" + certificateDirectory.resolve("node-" + nodeId));
+    }
     options.add("--node-id=" + nodeId);
     options.add("--marker-dir=" + getMarkerDirectory());
     layout
@@ -210,7 +227,8 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private void waitUntilAnswering(int nodeId) {
-    try (AdminClient admin = AdminClient.create(List.of(getEndpoints().get(nodeId - 1)), null)) {
+    try (AdminClient admin =
+        AdminClient.create(List.of(getEndpoints().get(nodeId - 1)), adminTlsConfig)) {
       Polling.requireWithin(
           START_TIMEOUT,
           "node " + nodeId + " to answer",

@@ -1,11 +1,7 @@
 package io.revmirror.cli.cluster;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
-
 import io.revmirror.cli.command.Polling;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -27,6 +23,7 @@ final class NodeProcess {
 
   private final Path directory;
   private final int nodeCount;
+  private final List<String> addedJvmOptions = new ArrayList<>();
 
   /** Set if this JVM started the process, whose command line is unreadable during its exec. */
   private volatile @Nullable Process child;
@@ -44,14 +41,17 @@ final class NodeProcess {
     return directory.resolve("server.log");
   }
 
+  void addJvmOptions(List<String> options) {
+    addedJvmOptions.addAll(options);
+  }
+
   /** If {@code isDetached}, signals to the caller's terminal or process group miss the node. */
   Process start(List<String> serverOptions, boolean isDetached) throws IOException {
     Files.createDirectories(directory);
     List<String> arguments =
         new ArrayList<>(List.of("server", "--data-dir", getDataDirectory().toString()));
     arguments.addAll(serverOptions);
-    ProcessBuilder builder =
-        JavaProcess.createBuilder(readJvmOptions(), "io.revmirror.cli.Main", arguments);
+    ProcessBuilder builder = ServerLauncher.createBuilder(getJvmOptions(), arguments);
     if (isDetached) {
       builder.command().addFirst("setsid");
     }
@@ -109,19 +109,13 @@ final class NodeProcess {
     }
   }
 
-  private List<String> readJvmOptions() throws IOException {
-    try (InputStream input =
-        requireNonNull(NodeProcess.class.getResourceAsStream("server-jvm.options"))) {
-      String extraOptions =
-          "-XX:MaxRAMPercentage="
-              + TOTAL_HEAP_PERCENTAGE / nodeCount
-              + " "
-              + System.getenv().getOrDefault("REVMIRROR_SERVER_JAVA_OPTIONS", "");
-      return Stream.concat(
-              new String(input.readAllBytes(), UTF_8).lines(),
-              Stream.of(extraOptions.split("\\s+")))
-          .filter(option -> option.startsWith("-"))
-          .toList();
-    }
+  private List<String> getJvmOptions() {
+    List<String> options = new ArrayList<>();
+    options.add("-XX:MaxRAMPercentage=" + TOTAL_HEAP_PERCENTAGE / nodeCount);
+    Stream.of(System.getenv().getOrDefault("REVMIRROR_SERVER_JAVA_OPTIONS", "").split("\\s+"))
+        .filter(option -> option.startsWith("-"))
+        .forEach(options::add);
+    options.addAll(addedJvmOptions);
+    return options;
   }
 }

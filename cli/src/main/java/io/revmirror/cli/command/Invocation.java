@@ -24,7 +24,7 @@ import picocli.CommandLine.ScopeType;
     synopsisSubcommandLabel = "COMMAND",
     // The launcher script dispatches these two.
     footer = {
-      "  archive-classes      Archive loaded classes, so that short commands start sooner.",
+      "  archive-classes      Prepare this installation for fast starts and failovers.",
       "  bench                Run a benchmark. It needs a source checkout."
     })
 public final class Invocation implements AutoCloseable {

@@ -13,6 +13,7 @@ import io.revmirror.server.NodeConfig;
 import io.revmirror.server.StoreNode;
 import io.revmirror.server.warmup.WritePathWarmUp;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -86,6 +87,7 @@ public final class ServerCommand extends NodeCommand {
                 environment)) {
       if (!isWarmUpStarted) {
         isWarmUpStarted = true;
+        logAotCacheUse();
         startWarmUp(environment);
       }
       return restart.join();
@@ -105,6 +107,21 @@ public final class ServerCommand extends NodeCommand {
     } catch (ExecutionException | InterruptedException | RuntimeException e) {
       LOGGER.error("The node did not stop cleanly", e);
       return ExitCode.SOFTWARE;
+    }
+  }
+
+  /** A JVM that rejects its AOT cache shares no classes at all. */
+  private static void logAotCacheUse() {
+    boolean hasCache =
+        ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+                .anyMatch(option -> option.startsWith("-XX:AOTCache="))
+            && System.getProperty("java.vm.info").contains("sharing");
+    if (hasCache) {
+      LOGGER.info("The AOT cache is in use");
+    } else {
+      LOGGER.warn(
+          "No AOT cache matches these jars, this JVM and its options, so commits can stall for a"
+              + " second when this node first leads. Run `revmirror archive-classes` and restart it.");
     }
   }
 

@@ -2,13 +2,11 @@ package io.revmirror.systemtests.faults.testbed;
 
 import static java.util.Objects.requireNonNull;
 
-import io.revmirror.cli.cluster.JavaProcess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -68,8 +66,7 @@ public final class ChildProcess {
     Files.move(temporaryFile, clockFile, StandardCopyOption.ATOMIC_MOVE);
   }
 
-  void start(List<String> jvmOptions, String mainClass, List<String> arguments) throws IOException {
-    ProcessBuilder builder = JavaProcess.createBuilder(jvmOptions, mainClass, arguments);
+  void start(ProcessBuilder builder) throws IOException {
     if (faketimeLibrary != null) {
       builder
           .environment()

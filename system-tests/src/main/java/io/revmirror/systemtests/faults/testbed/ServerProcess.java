@@ -1,11 +1,8 @@
 package io.revmirror.systemtests.faults.testbed;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
-
-import io.revmirror.cli.Main;
 import io.revmirror.cli.cluster.FileTrees;
 import io.revmirror.cli.cluster.LocalCluster;
+import io.revmirror.cli.cluster.ServerLauncher;
 import io.revmirror.protocol.Endpoint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -94,18 +90,12 @@ public final class ServerProcess {
     Programs.runRevmirror(createArguments("restore", backupFile.toString()).toArray(String[]::new));
   }
 
-  /** Starts the node with the JVM options of the distribution, and returns at once. */
+  /** Starts the node as the distribution does, and returns at once. */
   public void start() throws IOException {
     Files.createDirectories(markerDirectory);
-    try (var input = requireNonNull(LocalCluster.class.getResourceAsStream("server-jvm.options"))) {
-      List<String> options =
-          new String(input.readAllBytes(), UTF_8)
-              .lines()
-              .filter(line -> line.startsWith("-"))
-              .collect(Collectors.toCollection(ArrayList::new));
-      options.add("-Djdk.net.hosts.file=" + hostsFile);
-      process.start(options, Main.class.getName(), createArguments("server"));
-    }
+    process.start(
+        ServerLauncher.createBuilder(
+            List.of("-Djdk.net.hosts.file=" + hostsFile), createArguments("server")));
   }
 
   /** Copies the data directory of the running node, which is paused meanwhile. */

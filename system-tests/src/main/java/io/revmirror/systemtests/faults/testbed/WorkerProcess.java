@@ -3,6 +3,7 @@ package io.revmirror.systemtests.faults.testbed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.revmirror.cli.cluster.JavaProcess;
 import io.revmirror.systemtests.faults.worker.WorkerCommand;
 import io.revmirror.systemtests.faults.worker.WorkerConfig;
 import io.revmirror.systemtests.faults.worker.WorkerMain;
@@ -59,9 +60,10 @@ public final class WorkerProcess {
   public void start() throws IOException {
     startCount++;
     process.start(
-        jvmOptions,
-        WorkerMain.class.getName(),
-        List.of(new ObjectMapper().writeValueAsString(config), getHistoryName()));
+        JavaProcess.createBuilder(
+            jvmOptions,
+            WorkerMain.class.getName(),
+            List.of(new ObjectMapper().writeValueAsString(config), getHistoryName())));
     executeCommand(WorkerCommand.START_LOAD);
   }
 

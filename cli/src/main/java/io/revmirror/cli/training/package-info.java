@@ -1,0 +1,2 @@
+/** The training run that creates a node's AOT cache. */
+package io.revmirror.cli.training;

@@ -1,0 +1,33 @@
+# The nodes' AOT cache
+
+## Problem
+
+In a node's first term at 12,000 transactions a second, the slowest commit took 850 ms (median of 12 terms). The [warm-up](failover.md) covers only the commit
+pipeline, and its compiled code is discarded at the first branch that it has not taken. JDK 25's AOT cache holds linked classes and method profiles, but no compiled code.
+
+| Prototype, on ten shared cores | Terms | Slowest commit, median ms (range) |
+|---|---|---|
+| The warm-up alone | 12 | 848 (124-3,024) |
+| Followers replay real traffic | 4 | 437 (210-1,428) |
+| A private cluster at each start | 4 | 530 (171-807) |
+| A cache without the warm-up | 8 | 1,019 (682-2,420) |
+| **A cache trained on `fleet`, with the warm-up** | 8 | 90 (52-170) |
+| The same with the experimental `AOTCompileEagerly` | 4 | 42 (30-234) |
+| Eager, trained in one JVM for 4 s | 4 | 606 |
+
+## Decisions
+
+| Question | Choice | Reason |
+|---|---|---|
+| Which command? | `archive-classes` also trains. | Installation scripts already call it. |
+| When does a checkout train? | Before `bench` and `fault-test` | Training took 85 s on four contended cores, and a build 26 s on sixteen. Training in the background would disturb the command that caused the build. |
+| How do local nodes start? | Through the launcher script | They had a command line of their own, which lacked transparent huge pages. |
+| What records? | One of five nodes, with lower thresholds for the optimizing compiler | Only methods that reach it get a profile. The other four use the first compiler only, to leave it the processors. |
+
+## What the JVM does not check
+
+Temurin 25.0.3 accepts a cache after a jar has been replaced, **and runs the old classes**. A program of one class printed its old text from the new jar.
+An upgrade in place would have kept the old version running. So the cache's name has a checksum of the jars, and the launcher passes no other.
+The JVM does reject a truncated cache, and one with other object headers.
+
+The cache can also hold the JVM's adapter code, which is generated for the training machine's processor. That is switched off, so that an image can run anywhere.
