@@ -1,5 +1,6 @@
 package io.revmirror.engine.batch;
 
+import org.jspecify.annotations.Nullable;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.KeyRange;
@@ -20,6 +21,10 @@ public final class ChangeBatchBuilder {
 
   private final ByteWriter writer;
   private final long baseRevision;
+
+  /** The result, if this builder encodes the changes of one commit instead of a batch. */
+  private final @Nullable EncodedChanges target;
+
   private long skippedCount;
   private int commitCount;
   private int commitOffset = NO_OPEN_COMMIT;
@@ -34,8 +39,16 @@ public final class ChangeBatchBuilder {
     writer.truncateTo(0);
     this.writer = writer;
     this.baseRevision = baseRevision;
+    this.target = null;
     writer.writeByte(ChangeBatch.FORMAT_VERSION).writeLong(baseHistoryHash);
     writer.writeLong(baseHistoryHash).writeLong(baseRevision).writeInt(0).writeInt(0);
+  }
+
+  ChangeBatchBuilder(EncodedChanges target, ByteWriter writer) {
+    this.writer = writer;
+    this.baseRevision = 0;
+    this.target = target;
+    this.commitOffset = 0;
   }
 
   /** Gives the first commit, which must follow this call, {@code revision}. */
@@ -61,7 +74,16 @@ public final class ChangeBatchBuilder {
 
   public ChangeBatchBuilder putRow(byte[] key, byte[] value, long createRevision, long version) {
     beginChange(ChangeType.PUT_ROW).writeBytes(key).writeBytes(value);
-    writer.writeVarLong(createRevision).writeVarLong(version);
+    if (target == null || !target.tryOmitRevision(createRevision, writer.getSize())) {
+      writer.writeVarLong(createRevision);
+    }
+    writer.writeVarLong(version);
+    return this;
+  }
+
+  public ChangeBatchBuilder addChanges(EncodedChanges changes) {
+    requireOpenCommit(true);
+    changes.writeTo(writer, getRevision() + 1);
     return this;
   }
 

@@ -1,5 +1,6 @@
 package io.revmirror.etcd.kv;
 
+import io.revmirror.server.state.ReplicatedState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.StatusRuntimeException;
@@ -24,7 +25,7 @@ class TxnRevisionsTest {
 
   @AutoClose private final ResponseMemory memory = new ResponseMemory(Long.MAX_VALUE);
   @AutoClose private final Engine engine = OffHeapEngine.createEmpty(1, 0);
-  private final PendingState state = new PendingState(engine);
+  private final PendingState state = new PendingState(new ReplicatedState(engine, new byte[0], 1 << 20));
 
   @Test
   void rebasedResponseEqualsThatOfALaterExecution() {

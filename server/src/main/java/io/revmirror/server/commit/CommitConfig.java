@@ -7,7 +7,7 @@ import io.revmirror.engine.model.Limits;
  *
  * @param maxCommitBytes the limit on one commit with its derived index changes
  * @param conflictWindowBytes the heap that each node spends on recent changes, rounded down to a
- *     power of two. A change takes 22 bytes plus its key or index position.
+ *     power of two. A change takes 24 bytes plus its key or index position.
  * @param minCheckpointIntervalBytes the fewest log bytes between checkpoints. The interval grows
  *     with the data, which keeps the cost of checkpoints proportional to the write rate.
  */

@@ -140,6 +140,7 @@ final class CommitOperation implements WriteOperation {
     try {
       if (context.conflicts.handleConflict(
           request,
+          prepared,
           state instanceof CommitState.OnWorker onWorker ? onWorker.readScan() : null,
           lockHistory.heldLock(),
           () -> predictChanges(evaluation),
@@ -234,7 +235,7 @@ final class CommitOperation implements WriteOperation {
   }
 
   private ChangeSet evaluateInline(PendingState pending) {
-    boolean isCurrent = prepared != null && prepared.isCurrent(pending, context.readValidator);
+    boolean isCurrent = prepared != null && context.readValidator.isCurrent(prepared);
     return validateWrites(pending, isCurrent ? prepared : null);
   }
 

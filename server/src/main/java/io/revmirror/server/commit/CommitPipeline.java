@@ -55,6 +55,7 @@ public final class CommitPipeline {
 
   private static final long ADMIN_CLIENT_ID = Long.MIN_VALUE + 1;
 
+  private final ReplicatedState state;
   private final CommitConfig config;
   private final Environment environment;
   private final PendingState pending;
@@ -87,8 +88,8 @@ public final class CommitPipeline {
       Consumer<ChangeBatch> proposer) {
     this.config = config;
     this.environment = environment;
-    this.pending = new PendingState(state.getEngine());
-    pending.setSkippedRanges(state.getSkippedRanges());
+    this.state = state;
+    this.pending = new PendingState(state);
     this.batcher =
         new Batcher(state, pending, config.minCheckpointIntervalBytes(), environment, proposer);
     EtcdDeletionWindow etcdDeletions = new EtcdDeletionWindow(state, pending, batcher);
@@ -276,6 +277,7 @@ public final class CommitPipeline {
       return;
     }
     Failure failure = new Failure(refusal, "this node is no longer the leader");
+    state.discardAcceptedCommits();
     scheduler.close(failure);
     batcher.abandonBatches(failure);
     retryLocks.close(failure);

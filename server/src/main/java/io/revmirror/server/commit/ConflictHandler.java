@@ -1,5 +1,6 @@
 package io.revmirror.server.commit;
 
+import io.revmirror.server.validation.PreparedWrites;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.ReadRange;
@@ -45,13 +46,14 @@ final class ConflictHandler {
    */
   boolean handleConflict(
       CommitRequest request,
+      @Nullable PreparedWrites prepared,
       @Nullable ReadScan scan,
       boolean heldLock,
       Supplier<ChangeSet> expectedChanges,
       ReplyReceiver receiver) {
     // The retry lock has ended, so its holder must not move to a worker. Its reads are recent.
     CostMeter searchMeter = heldLock ? new CostMeter(Long.MAX_VALUE) : pending.getMeter();
-    RecentChange change = readValidator.findConflict(request, scan, searchMeter);
+    RecentChange change = readValidator.findConflict(request, prepared, scan, searchMeter);
     if (change == null) {
       return false;
     }

@@ -26,7 +26,12 @@ final class ChangeRing {
   private static final int SPACE_LINK_OFFSET = 12;
   private static final int SPACE_OFFSET = 16;
   private static final int LENGTH_OFFSET = 20;
-  private static final int HEADER_BYTES = 22;
+  private static final int FINGERPRINT_OFFSET = 22;
+  private static final int HEADER_BYTES = 24;
+
+  /** Bounds the time of {@link #mayHaveHash} on a chain that a hot position shares. */
+  private static final int MAX_FINGERPRINT_COUNT = 8;
+
 
   private static final int SPACE_CHAIN_COUNT = 64;
   private static final int HASH_CHAINS_PER_SEGMENT = 32;
@@ -93,8 +98,38 @@ final class ChangeRing {
         .putInt(offset + SPACE_LINK_OFFSET, pushHead(spaceChainHeads, space, address, revision))
         .putInt(offset + SPACE_OFFSET, space)
         .putChar(offset + LENGTH_OFFSET, (char) length)
+        .putChar(offset + FINGERPRINT_OFFSET, getFingerprint(hash))
         .put(offset + HEADER_BYTES, source, start, length);
     lastRevisionBySegment[getSegmentIndex(address)] = revision;
+  }
+
+  /**
+   * Unlinks the records after {@code revision}. Their bytes stay until they are evicted, because a
+   * snapshot may be reading them.
+   */
+  void truncateTo(long revision) {
+    truncateChains(hashChainHeads, HASH_LINK_OFFSET, revision);
+    truncateChains(spaceChainHeads, SPACE_LINK_OFFSET, revision);
+    Arrays.setAll(lastRevisionBySegment, index -> Math.min(lastRevisionBySegment[index], revision));
+    lowerBoundRevision = Math.min(lowerBoundRevision, revision);
+  }
+
+  /** Returns false only if no record after {@code readRevision} has {@code hash}. */
+  boolean mayHaveHash(int hash, long readRevision) {
+    long address = findHead(hashChainHeads, hash, readRevision);
+    for (int visitedCount = 0; address >= tailAddress; visitedCount++) {
+      ByteBuffer segment = segments[getSegmentIndex(address)];
+      int offset = getOffset(address);
+      if (segment.getLong(offset) <= readRevision) {
+        return false;
+      }
+      if (segment.getChar(offset + FINGERPRINT_OFFSET) == getFingerprint(hash)
+          || visitedCount == MAX_FINGERPRINT_COUNT) {
+        return true;
+      }
+      address -= segment.getInt(offset + HASH_LINK_OFFSET);
+    }
+    return false;
   }
 
   /** Returns the newest matching change after {@code readRevision} that has {@code hash}. */
@@ -131,6 +166,21 @@ final class ChangeRing {
     return null;
   }
 
+  private void truncateChains(long[] heads, int linkOffset, long revision) {
+    for (int slot = 0; slot < heads.length; slot += 2) {
+      while (heads[slot + 1] > revision) {
+        long address = heads[slot];
+        if (address >= tailAddress) {
+          address -= segments[getSegmentIndex(address)].getInt(getOffset(address) + linkOffset);
+        }
+        boolean isEvicted = address < tailAddress;
+        heads[slot] = isEvicted ? 0 : address;
+        heads[slot + 1] =
+            isEvicted ? 0 : segments[getSegmentIndex(address)].getLong(getOffset(address));
+      }
+    }
+  }
+
   /** Reserves contiguous bytes within one segment, evicting the oldest segment if necessary. */
   private long allocateRecord(int recordBytes) {
     int remainingBytes = SEGMENT_BYTES - getOffset(headAddress);
@@ -162,6 +212,11 @@ final class ChangeRing {
   private static long findHead(long[] heads, int hash, long readRevision) {
     int slot = getSlot(heads, hash);
     return heads[slot + 1] > readRevision ? heads[slot] : 0;
+  }
+
+  /** Returns the bits of {@code hash} that are least likely to select its chain. */
+  private static char getFingerprint(int hash) {
+    return (char) (hash >>> Character.SIZE);
   }
 
   private static int getSlot(long[] heads, int hash) {

@@ -1,5 +1,6 @@
 package io.revmirror.server.state;
 
+import io.revmirror.engine.batch.ChangeType;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.revmirror.engine.batch.ChangeBatch;
@@ -13,29 +14,35 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The row keys and index entries that changed in recent revisions, deletes included.
+ * The row keys and index entries that changed in recent revisions, deletes included. A follower
+ * records a commit when it applies it, and a leader as soon as it accepts it.
  *
- * <p>Answers are exact, because hashes only select a chain and whole positions are compared. A row
- * is hashed by its key and an index entry by its first field. A key, or an index range within one
- * value of the first field, therefore costs one table lookup unless something with its hash
- * changed. All other ranges of a space share one pass over its changes since the read revision,
- * which a {@link PrefixFilter} spares most key ranges.
+ * <p>Answers are exact, because {@link PositionHashes} only select a chain and whole positions are
+ * compared. A key, or an index range within one value of the first field, therefore costs one table
+ * lookup unless something with its hash changed. All other ranges of a space share one pass over
+ * its changes since the read revision, which a {@link PrefixFilter} spares most key ranges.
  *
  * <p>Each search returns the newest matching change after the read revision, which must be at least
  * {@link #getLowerBoundRevision()}. A search of ranges calls {@code onComparison} for each change
  * that it compares. Not thread-safe.
  */
 public final class ConflictWindow {
-  private static final Hasher64 HASHER = Hashing.komihash5_0();
 
   private static final int CAPACITY_BYTES_PER_PREFIX_SLOT = 512;
 
   private final ChangeRing ring;
   private final PrefixFilter rowPrefixes;
+  private long revision;
 
   public ConflictWindow(long capacityBytes, long lowerBoundRevision) {
     ring = new ChangeRing(capacityBytes, lowerBoundRevision);
     rowPrefixes = new PrefixFilter((int) (capacityBytes / CAPACITY_BYTES_PER_PREFIX_SLOT));
+    revision = lowerBoundRevision;
+  }
+
+  /** Returns the revision of the last recorded commit. */
+  public long getRevision() {
+    return revision;
   }
 
   /** Returns the lowest read revision that this window can validate. */
@@ -44,7 +51,7 @@ public final class ConflictWindow {
   }
 
   /**
-   * Records the changes of {@code batch}, and returns the catalog with its index changes.
+   * Records the commits of {@code batch} after {@link #getRevision}, and returns the catalog with the index changes of all.
    *
    * @param baseCatalog the indexes at the batch's base revision or later. Entries of an index that
    *     is not ready are skipped, because no read of that index passes validation.
@@ -53,14 +60,20 @@ public final class ConflictWindow {
     IndexCatalog catalog = baseCatalog;
     ChangeCursor cursor = batch.openCursor();
     while (cursor.nextCommit()) {
+      boolean isNew = cursor.getRevision() > revision;
+      revision = Math.max(revision, cursor.getRevision());
       while (cursor.nextChange()) {
         switch (cursor.getType()) {
-          case PUT_ROW, DELETE_ROW, DELETE_ABSENT_KEY -> recordRowChange(cursor);
-          case DELETE_ABSENT_RANGE -> {
-            recordRowChange(cursor);
-            DeletedRanges.recordRange(ring, cursor.copyKeyRange(), cursor.getRevision());
+          case PUT_ROW,
+              DELETE_ROW,
+              DELETE_ABSENT_KEY,
+              DELETE_ABSENT_RANGE,
+              ADD_INDEX_ENTRY,
+              REMOVE_INDEX_ENTRY -> {
+            if (isNew) {
+              recordChange(cursor, catalog);
+            }
           }
-          case ADD_INDEX_ENTRY, REMOVE_INDEX_ENTRY -> recordEntryChange(cursor, catalog);
           case PUT_INDEX -> catalog = catalog.withIndex(cursor.getIndexDefinition());
           case DROP_INDEX -> catalog = catalog.withoutIndex(cursor.getIndexId());
           case ETCD_DELETION, PUT_PREFIX_ENTRY -> {}
@@ -70,10 +83,44 @@ public final class ConflictWindow {
     return catalog;
   }
 
-  /** Records a change at {@code position} of {@code index}. Revisions must not decrease. */
-  public void recordPosition(IndexDefinition index, byte[] position, long revision) {
-    int hash = hashPrefix(index.id(), position, 0, getFirstFieldLength(index, position, 0));
-    ring.append(revision, index.id(), hash, position, 0, position.length);
+  /** Records the commit that follows {@link #getRevision}. */
+  public void recordCommit(ChangedPositions positions, long commitRevision) {
+    if (commitRevision != revision + 1) {
+      throw new IllegalStateException(
+          "commitRevision is %d, expected %d".formatted(commitRevision, revision + 1));
+    }
+    revision = commitRevision;
+    for (int index = 0; index < positions.getCount(); index++) {
+      int start = positions.getStart(index);
+      recordPosition(
+          positions.getSpace(index),
+          positions.getHash(index),
+          positions.getBuffer(),
+          start,
+          positions.getEnd(index) - start);
+    }
+  }
+
+  /** Removes the commits after {@code newRevision}. */
+  void truncateTo(long newRevision) {
+    if (newRevision < revision) {
+      // The revisions of the prefix filter are upper bounds, so they may stay too high.
+      ring.truncateTo(newRevision);
+      revision = newRevision;
+    }
+  }
+
+  /** Returns true if {@code hashes} prove that their reads are unchanged, and false if unknown. */
+  public boolean areHashesUnchanged(int[] hashes, long readRevision) {
+    if (readRevision < ring.getLowerBoundRevision()) {
+      return false;
+    }
+    for (int hash : hashes) {
+      if (ring.mayHaveHash(hash, readRevision)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public WindowSnapshot createSnapshot(long readRevision) {
@@ -83,7 +130,7 @@ public final class ConflictWindow {
   public @Nullable RecentChange findKeyChange(byte[] key, long readRevision) {
     return ring.findByHash(
         Keys.ROW_SPACE,
-        hashPrefix(Keys.ROW_SPACE, key, 0, key.length),
+        PositionHashes.hashKey(key),
         readRevision,
         (buffer, start, end) -> Arrays.equals(buffer, start, end, key, 0, key.length));
   }
@@ -112,12 +159,12 @@ public final class ConflictWindow {
       if (searched != null && searched.encloses(range)) {
         continue;
       }
-      int fieldLength = getFirstFieldLength(index, range.from(), 0);
+      int fieldLength = PositionHashes.getFirstFieldLength(index, range.from(), 0);
       searched = KeyRange.ofPrefix(Arrays.copyOf(range.from(), fieldLength));
       if (fieldLength > range.from().length || !searched.encloses(range)) {
         return ring.findInSpace(index.id(), readRevision, filter);
       }
-      int hash = hashPrefix(index.id(), range.from(), 0, fieldLength);
+      int hash = PositionHashes.hashEntry(index, range.from(), 0);
       RecentChange change = ring.findByHash(index.id(), hash, readRevision, filter);
       newest = RecentChange.selectLater(newest, change);
     }
@@ -131,44 +178,31 @@ public final class ConflictWindow {
     };
   }
 
-  private void recordRowChange(ChangeCursor cursor) {
-    recordChange(cursor, cursor.getKeyLength());
-    rowPrefixes.recordChange(
-        cursor.getBuffer(), cursor.getKeyOffset(), cursor.getKeyLength(), cursor.getRevision());
-  }
-
-  private void recordEntryChange(ChangeCursor cursor, IndexCatalog catalog) {
-    IndexDefinition index = catalog.findById(cursor.getIndexId());
-    if (index != null && index.isReady()) {
-      int fieldLength = getFirstFieldLength(index, cursor.getBuffer(), cursor.getPositionOffset());
-      recordChange(cursor, fieldLength);
+  private void recordChange(ChangeCursor cursor, IndexCatalog catalog) {
+    byte[] buffer = cursor.getBuffer();
+    int start = cursor.getPositionOffset();
+    int length = cursor.getPositionLength();
+    ChangeType type = cursor.getType();
+    if (type == ChangeType.ADD_INDEX_ENTRY || type == ChangeType.REMOVE_INDEX_ENTRY) {
+      IndexDefinition index = catalog.findById(cursor.getIndexId());
+      if (index != null && index.isReady()) {
+        int hash = PositionHashes.hashEntry(index, buffer, start);
+        recordPosition(index.id(), hash, buffer, start, length);
+      }
+      return;
+    }
+    int hash = PositionHashes.hashKey(buffer, start, length);
+    recordPosition(Keys.ROW_SPACE, hash, buffer, start, length);
+    if (type == ChangeType.DELETE_ABSENT_RANGE) {
+      byte[] range = DeletedRanges.encodeRange(cursor.copyKeyRange());
+      recordPosition(DeletedRanges.SPACE, DeletedRanges.SPACE, range, 0, range.length);
     }
   }
 
-  private void recordChange(ChangeCursor cursor, int hashedLength) {
-    int space = IndexTrees.getIndexId(cursor.getIndexId());
-    int start = cursor.getPositionOffset();
-    int hash = hashPrefix(space, cursor.getBuffer(), start, hashedLength);
-    ring.append(
-        cursor.getRevision(), space, hash, cursor.getBuffer(), start, cursor.getPositionLength());
-  }
-
-  private static int hashPrefix(int space, byte[] buffer, int start, int length) {
-    return (int) HASHER.hashBytesToLong(buffer, start, length) + space;
-  }
-
-  /** Returns the encoded length of the first field, which exceeds the buffer if it is truncated. */
-  private static int getFirstFieldLength(IndexDefinition index, byte[] buffer, int start) {
-    return switch (index.spec().fields().getFirst().type()) {
-      case BOOLEAN -> 1;
-      case INTEGER -> Long.BYTES;
-      case STRING, INSTANT -> {
-        int end = start + 2;
-        while (end <= buffer.length && !(buffer[end - 2] == 0 && buffer[end - 1] == 1)) {
-          end++;
-        }
-        yield end - start;
-      }
-    };
+  private void recordPosition(int space, int hash, byte[] buffer, int start, int length) {
+    ring.append(revision, space, hash, buffer, start, length);
+    if (space == Keys.ROW_SPACE) {
+      rowPrefixes.recordChange(buffer, start, length, revision);
+    }
   }
 }

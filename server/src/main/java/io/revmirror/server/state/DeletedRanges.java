@@ -11,15 +11,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class DeletedRanges {
   /** No index has this id. It is also the hash of every record. */
-  private static final int SPACE = -1;
+  static final int SPACE = -1;
 
   private DeletedRanges() {}
 
-  static void recordRange(ChangeRing ring, KeyRange range, long revision) {
+  static byte[] encodeRange(KeyRange range) {
     ByteWriter writer = new ByteWriter();
     range.truncateBounds().writeTo(writer);
-    byte[] position = writer.toByteArray();
-    ring.append(revision, SPACE, SPACE, position, 0, position.length);
+    return writer.toByteArray();
   }
 
   /** Returns the newest deletion of one of {@code keys}, as a change of that key. */

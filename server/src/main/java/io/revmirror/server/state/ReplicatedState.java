@@ -32,6 +32,7 @@ public final class ReplicatedState {
   private @Nullable ConflictWindow rebuiltWindow;
 
   private IndexCatalog catalog;
+  private long appliedRevision;
   private long bytesSinceCheckpoint;
   private volatile long compactRevision;
   private volatile ClusterHistory history;
@@ -58,6 +59,7 @@ public final class ReplicatedState {
     reader.requireEnd();
     this.conflictWindowBytes = conflictWindowBytes;
     this.initialRevision = engine.getWriterView().getRevision();
+    this.appliedRevision = initialRevision;
     this.catalog = engine.getWriterView().getCatalog();
     this.window = new ConflictWindow(conflictWindowBytes, initialRevision);
   }
@@ -81,6 +83,7 @@ public final class ReplicatedState {
     }
     metadata.etcdDeletions().forEach(unrecordedDeletions::addDeletion);
     catalog = window.recordBatch(batch, catalog);
+    appliedRevision = batch.getRevision();
     if (window.getLowerBoundRevision() > initialRevision) {
       rebuiltWindow = null;
     }
@@ -188,14 +191,27 @@ public final class ReplicatedState {
   }
 
   /**
-   * Returns windows that together hold every applied change after {@code readRevision}, or an empty
-   * list if that revision is too old.
+   * Returns the window for a leader to record its accepted commits in. {@link #apply} skips those,
+   * so {@link #discardAcceptedCommits} must precede any batch of another term.
+   */
+  public ConflictWindow getConflictWindow() {
+    return window;
+  }
+
+  /** Removes the commits that have not been applied from the conflict window. */
+  public void discardAcceptedCommits() {
+    window.truncateTo(appliedRevision);
+  }
+
+  /**
+   * Returns windows that together hold every applied or accepted change after {@code readRevision},
+   * or an empty list if that revision is too old.
    */
   public List<ConflictWindow> findConflictWindows(long readRevision) {
     if (readRevision >= window.getLowerBoundRevision()) {
       return List.of(window);
     }
-    return rebuiltWindow != null && readRevision >= rebuiltWindow.getLowerBoundRevision()
+    return rebuiltWindow != null && window.getLowerBoundRevision() == initialRevision && readRevision >= rebuiltWindow.getLowerBoundRevision()
         ? List.of(window, rebuiltWindow)
         : List.of();
   }

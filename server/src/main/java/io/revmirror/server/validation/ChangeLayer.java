@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The changes of one expensive commit, hashed and sorted by a worker. The pending state adds and
+ * An index of the changes of one expensive commit, hashed and sorted by a worker. The pending state adds and
  * drops it in constant time, whatever its size. Immutable.
  */
 public final class ChangeLayer {
@@ -36,8 +36,6 @@ public final class ChangeLayer {
     }
   }
 
-  private final long revision;
-  private final List<RowChange> rowChanges;
   private final Map<HashedKey, Integer> changeIndexesByKey;
   private final SortedPositions keys;
   private final Map<Integer, IndexChanges> changesByIndexId;
@@ -46,8 +44,7 @@ public final class ChangeLayer {
   private final int[] shadowedIndexes;
 
   ChangeLayer(ChangeSet changes, RowOverlay overlay) {
-    revision = changes.revision();
-    rowChanges = changes.rowChanges();
+    List<RowChange> rowChanges = changes.rowChanges();
     keys = new SortedPositions(rowChanges, RowChange::key);
     changeIndexesByKey = HashMap.newHashMap(rowChanges.size());
     IntStream.Builder shadowed = IntStream.builder();
@@ -67,40 +64,17 @@ public final class ChangeLayer {
                     Collectors.collectingAndThen(Collectors.toList(), IndexChanges::of)));
   }
 
-  private ChangeLayer(ChangeLayer source, long revision, List<RowChange> rowChanges) {
-    this.revision = revision;
-    this.rowChanges = rowChanges;
-    changeIndexesByKey = source.changeIndexesByKey;
-    keys = source.keys;
-    changesByIndexId = source.changesByIndexId;
-    shadowedIndexes = source.shadowedIndexes;
-  }
-
-  ChangeLayer withRevision(long newRevision, List<RowChange> renumberedChanges) {
-    return new ChangeLayer(this, newRevision, renumberedChanges);
-  }
-
-  long getRevision() {
-    return revision;
-  }
-
   /** Replaces the older writes in {@code overlay}, which readers consult before any layer. */
-  void overwriteOlderWrites(RowOverlay overlay) {
+  void overwriteOlderWrites(ChangeSet commit, RowOverlay overlay) {
     for (int index : shadowedIndexes) {
-      overlay.writeRow(rowChanges.get(index).key(), rowChanges.get(index).row(), revision);
+      RowChange change = commit.getRowChange(index);
+      overlay.writeRow(change.key(), change.row(), commit.revision());
     }
   }
 
-  boolean changesKey(HashedKey key) {
-    return changeIndexesByKey.containsKey(key);
-  }
-
-  @Nullable RecentChange findChange(int space, KeyRange range) {
-    IndexChanges entries = changesByIndexId.get(IndexTrees.getIndexId(space));
-    SortedPositions positions =
-        space == Keys.ROW_SPACE ? keys : entries == null ? null : entries.positions();
-    byte[] position = positions == null ? null : positions.findFirstPosition(range);
-    return position == null ? null : new RecentChange(space, position, revision);
+  /** Returns the index of the row change with {@code key}, or -1. */
+  int findChangeIndex(byte[] key) {
+    return changeIndexesByKey.getOrDefault(new HashedKey(key), -1);
   }
 
   long sumDeltas(int indexId, KeyRange range) {
@@ -113,39 +87,39 @@ public final class ChangeLayer {
         - sums[entries.positions().findStartRank(range)];
   }
 
-  /** Returns the rows of {@code base} after this commit. */
-  RowReader applyTo(RowReader base) {
+  /** Returns the rows of {@code base} after {@code commit}, which has this layer. */
+  RowReader applyTo(ChangeSet commit, RowReader base) {
     return new RowReader() {
       @Override
       public long getRevision() {
-        return revision;
+        return commit.revision();
       }
 
       @Override
       public @Nullable StoredRow getRow(byte[] key) {
-        Integer index = changeIndexesByKey.get(new HashedKey(key));
-        return index != null ? rowChanges.get(index).row() : base.getRow(key);
+        int index = findChangeIndex(key);
+        return index >= 0 ? commit.getRowChange(index).row() : base.getRow(key);
       }
 
       @Override
       public void scanRows(KeyRange range, boolean reverse, long limit, RowVisitor visitor) {
-        new MergingScan(selectRows(range, reverse), reverse, limit, visitor)
-            .scanRows(base, range, rowChanges.size());
+        new MergingScan(selectRows(commit, range, reverse), reverse, limit, visitor)
+            .scanRows(base, range, keys.getSize());
       }
 
       @Override
       public long countRows(KeyRange range) {
-        return MergingScan.countRows(base, range, selectRows(range, false));
+        return MergingScan.countRows(base, range, selectRows(commit, range, false));
       }
     };
   }
 
-  private Iterator<RowChange> selectRows(KeyRange range, boolean reverse) {
+  private Iterator<RowChange> selectRows(ChangeSet commit, KeyRange range, boolean reverse) {
     int startRank = keys.findStartRank(range);
     int endRank = keys.findEndRank(range);
     return IntStream.range(0, endRank - startRank)
         .map(offset -> reverse ? endRank - 1 - offset : startRank + offset)
-        .mapToObj(rank -> rowChanges.get(keys.getChangeIndex(rank)))
+        .mapToObj(rank -> commit.getRowChange(keys.getChangeIndex(rank)))
         .iterator();
   }
 }

@@ -1,5 +1,8 @@
 package io.revmirror.server.validation;
 
+import io.revmirror.engine.batch.EncodedChanges;
+import io.revmirror.server.state.ChangedPositions;
+import java.util.Arrays;
 import io.revmirror.engine.batch.ChangeBatchBuilder;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
@@ -12,25 +15,135 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Everything that one validated commit changes. An empty one takes no revision.
+ * Everything that one validated commit changes. An empty one takes no revision. Immutable.
  *
- * @param layer the changes in searchable form, if a worker has built it
+ * <p>The thread that evaluates a commit also encodes and hashes its changes. To accept it at a later
+ * revision, the core loop reads only that flat form, and none of the objects in the lists.
  */
-public record ChangeSet(
-    long revision,
-    List<RowChange> rowChanges,
-    List<IndexEntryChange> entryChanges,
-    CatalogChange catalogChange,
-    IndexEntryUpdates entryUpdates,
-    @Nullable ChangeLayer layer) {
+public final class ChangeSet {
   public static final ChangeSet EMPTY = new ChangeSet(0, List.of(), List.of(), CatalogChange.NONE);
+
+  /** At least the type, lengths and counters of a typical encoded change. */
+  private static final int ENCODED_OVERHEAD_BYTES = 16;
+
+  private final long revision;
+
+  /** The revision that the rows of {@code evaluatedRowChanges} have. */
+  private final long evaluatedRevision;
+
+  private final List<RowChange> evaluatedRowChanges;
+  private final List<IndexEntryChange> entryChanges;
+  private final CatalogChange catalogChange;
+  private final IndexEntryUpdates entryUpdates;
+  private final @Nullable ChangeLayer layer;
+  private final ChangedPositions positions;
+  private final EncodedChanges encoded;
+  private final int rowChangeCount;
+  private final int deletedRowCount;
+  private final boolean hasRangeDeletion;
+  private final boolean changesUniqueIndex;
+
+  /** Created on first use. Threads may race, because the list is immutable. */
+  private @Nullable List<RowChange> renumberedRowChanges;
 
   public ChangeSet(
       long revision,
       List<RowChange> rowChanges,
       List<IndexEntryChange> entryChanges,
       CatalogChange catalogChange) {
-    this(revision, rowChanges, entryChanges, catalogChange, IndexEntryUpdates.NONE, null);
+    this(revision, rowChanges, entryChanges, catalogChange, IndexEntryUpdates.NONE);
+  }
+
+  ChangeSet(
+      long revision,
+      List<RowChange> rowChanges,
+      List<IndexEntryChange> entryChanges,
+      CatalogChange catalogChange,
+      IndexEntryUpdates entryUpdates) {
+    this.revision = revision;
+    this.evaluatedRevision = revision;
+    this.evaluatedRowChanges = rowChanges;
+    this.entryChanges = entryChanges;
+    this.catalogChange = catalogChange;
+    this.entryUpdates = entryUpdates;
+    this.layer = null;
+    int positionBytes = 0;
+    int valueBytes = 0;
+    int deletedCount = 0;
+    for (RowChange change : rowChanges) {
+      positionBytes += change.key().length;
+      valueBytes += change.row() == null ? 0 : change.row().value().length;
+      deletedCount += change.deletesRow() ? 1 : 0;
+    }
+    boolean hasUniqueIndex = false;
+    for (IndexEntryChange change : entryChanges) {
+      positionBytes += change.indexKey().length + change.key().length;
+      hasUniqueIndex |= change.index().spec().unique();
+    }
+    rowChangeCount = rowChanges.size();
+    deletedRowCount = deletedCount;
+    hasRangeDeletion = rowChangeCount > 0 && rowChanges.getLast().absentRange() != null;
+    changesUniqueIndex = hasUniqueIndex;
+    int changeCount = rowChangeCount + entryChanges.size();
+    positions = collectPositions(new ChangedPositions(changeCount, positionBytes));
+    int encodedBytes = positionBytes + valueBytes + ENCODED_OVERHEAD_BYTES * changeCount;
+    encoded = EncodedChanges.encodeChanges(revision, encodedBytes, this::encodeChanges);
+  }
+
+  private ChangeSet(ChangeSet source, long revision, @Nullable ChangeLayer layer) {
+    this.revision = revision;
+    this.layer = layer;
+    evaluatedRevision = source.evaluatedRevision;
+    evaluatedRowChanges = source.evaluatedRowChanges;
+    entryChanges = source.entryChanges;
+    catalogChange = source.catalogChange;
+    entryUpdates = source.entryUpdates;
+    positions = source.positions;
+    encoded = source.encoded;
+    rowChangeCount = source.rowChangeCount;
+    deletedRowCount = source.deletedRowCount;
+    hasRangeDeletion = source.hasRangeDeletion;
+    changesUniqueIndex = source.changesUniqueIndex;
+  }
+
+  public long revision() {
+    return revision;
+  }
+
+  public List<RowChange> rowChanges() {
+    if (revision == evaluatedRevision) {
+      return evaluatedRowChanges;
+    }
+    List<RowChange> renumbered = renumberedRowChanges;
+    if (renumbered == null) {
+      RowChange[] changes = new RowChange[rowChangeCount];
+      Arrays.setAll(changes, this::getRowChange);
+      renumbered = List.of(changes);
+      renumberedRowChanges = renumbered;
+    }
+    return renumbered;
+  }
+
+  public List<IndexEntryChange> entryChanges() {
+    return entryChanges;
+  }
+
+  public CatalogChange catalogChange() {
+    return catalogChange;
+  }
+
+  public IndexEntryUpdates entryUpdates() {
+    return entryUpdates;
+  }
+
+  /** Returns the changes that can conflict with a read, apart from the {@link #entryUpdates}. */
+  public ChangedPositions positions() {
+    return positions;
+  }
+
+  /** Returns the changes in searchable form, if a worker has built it. */
+  @Nullable ChangeLayer layer() {
+    return layer;
   }
 
   /** Tests one position of a {@linkplain ReadRange space}. */
@@ -41,7 +154,7 @@ public record ChangeSet(
 
   /** Returns whether this commit changes a position that matches {@code predicate}. */
   public boolean changesPosition(PositionPredicate predicate) {
-    for (RowChange change : rowChanges) {
+    for (RowChange change : evaluatedRowChanges) {
       if (predicate.matches(Keys.ROW_SPACE, change.key())) {
         return true;
       }
@@ -51,8 +164,10 @@ public record ChangeSet(
         return true;
       }
     }
-    for (IndexEntryUpdates.Update update : entryUpdates.getUpdates()) {
-      if (predicate.matches(ReadRange.getUpdateSpace(update.index().id()), update.position())) {
+    ChangedPositions updates = entryUpdates.getPositions();
+    for (int index = 0; index < updates.getCount(); index++) {
+      int space = ReadRange.getUpdateSpace(updates.getSpace(index));
+      if (predicate.matches(space, updates.copyPosition(index))) {
         return true;
       }
     }
@@ -60,12 +175,12 @@ public record ChangeSet(
   }
 
   public boolean hasRangeDeletion() {
-    return !rowChanges.isEmpty() && rowChanges.getLast().absentRange() != null;
+    return hasRangeDeletion;
   }
 
   /** Returns the change of one of {@code keys} by a range deletion. Those are the last changes. */
   public @Nullable RecentChange findRangeDeletion(RangeSet keys) {
-    for (RowChange change : rowChanges.reversed()) {
+    for (RowChange change : evaluatedRowChanges.reversed()) {
       KeyRange range = change.absentRange();
       if (range == null) {
         break;
@@ -79,50 +194,69 @@ public record ChangeSet(
   }
 
   public boolean isEmpty() {
-    return rowChanges.isEmpty() && catalogChange.isEmpty();
+    return rowChangeCount == 0 && catalogChange.isEmpty();
   }
 
   public int countDeletedRows() {
-    int deletedCount = 0;
-    for (RowChange change : rowChanges) {
-      deletedCount += change.deletesRow() ? 1 : 0;
-    }
-    return deletedCount;
+    return deletedRowCount;
   }
 
   boolean changesUniqueIndex() {
-    for (IndexEntryChange change : entryChanges) {
-      if (change.index().spec().unique()) {
-        return true;
-      }
-    }
-    return false;
+    return changesUniqueIndex;
   }
 
   /** Returns the same changes as a commit at {@code newRevision}. */
   public ChangeSet withRevision(long newRevision) {
-    List<RowChange> renumbered = new ArrayList<>(rowChanges.size());
-    for (RowChange change : rowChanges) {
-      renumbered.add(change.withRevision(revision, newRevision));
+    return new ChangeSet(this, newRevision, layer);
+  }
+
+  ChangeSet withLayer(ChangeLayer newLayer) {
+    return new ChangeSet(this, revision, newLayer);
+  }
+
+  RowChange getRowChange(int index) {
+    return evaluatedRowChanges.get(index).withRevision(evaluatedRevision, revision);
+  }
+
+  /** Returns the change of {@code key}, or null if there is none. */
+  @Nullable RowChange findRowChange(byte[] key) {
+    int index = layer != null ? layer.findChangeIndex(key) : positions.findKeyIndex(key);
+    return index < 0 ? null : getRowChange(index);
+  }
+
+  /** Adds the changes to the open commit of {@code builder}, which gives them its revision. */
+  public void writeTo(ChangeBatchBuilder builder) {
+    builder.addChanges(encoded);
+  }
+
+  /** The row changes come first, so they have the same indexes in both lists. */
+  private ChangedPositions collectPositions(ChangedPositions target) {
+    for (RowChange change : evaluatedRowChanges) {
+      target.addKey(change.key());
     }
-    return new ChangeSet(
-        newRevision,
-        renumbered,
-        entryChanges,
-        catalogChange,
-        entryUpdates,
-        layer == null ? null : layer.withRevision(newRevision, renumbered));
+    for (IndexEntryChange change : entryChanges) {
+      // No read of an index passes validation before that index is ready.
+      if (change.index().isReady()) {
+        target.addEntry(change.index(), change.indexKey(), change.key());
+      }
+    }
+    for (RowChange change : evaluatedRowChanges) {
+      if (change.absentRange() != null) {
+        target.addDeletedRange(change.absentRange());
+      }
+    }
+    return target;
   }
 
   /** Encodes the changes in the order that keeps every index entry's row and tree present. */
-  public void writeTo(ChangeBatchBuilder builder) {
+  private void encodeChanges(ChangeBatchBuilder builder) {
     catalogChange.writeTo(builder);
     for (IndexEntryChange change : entryChanges) {
       if (change.delta() < 0) {
         builder.removeIndexEntry(change.getTreeId(), change.indexKey(), change.key());
       }
     }
-    for (RowChange change : rowChanges) {
+    for (RowChange change : evaluatedRowChanges) {
       change.writeTo(builder);
     }
     for (IndexEntryChange change : entryChanges) {

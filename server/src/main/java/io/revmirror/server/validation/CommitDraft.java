@@ -202,7 +202,7 @@ public final class CommitDraft implements RowReader {
       }
     }
     rowChanges.addAll(rangeDeletions);
-    return new ChangeSet(commitRevision, rowChanges, entryChanges, catalogChange, updates, null);
+    return new ChangeSet(commitRevision, rowChanges, entryChanges, catalogChange, updates);
   }
 
   private void deriveEntryChanges(

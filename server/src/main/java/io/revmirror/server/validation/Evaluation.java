@@ -63,13 +63,7 @@ public final class Evaluation {
   }
 
   private ChangeSet addLayer(ChangeSet changes) {
-    return new ChangeSet(
-        changes.revision(),
-        changes.rowChanges(),
-        changes.entryChanges(),
-        changes.catalogChange(),
-        changes.entryUpdates(),
-        new ChangeLayer(changes, snapshot.getChanges().getRows()));
+    return changes.withLayer(new ChangeLayer(changes, snapshot.getChanges().getRowOverlay()));
   }
 
   /** Checks a bounded part of the commits since the snapshot. */

@@ -55,8 +55,8 @@ final class IndexEntryScan {
     IndexEntryVisitor visitor =
         (indexKey, row) -> {
           snapshot.getMeter().chargeRowRead(row);
-          RecentChange pendingChange = snapshot.getChanges().findKeyChange(row.key(), readRevision);
-          long modRevision = pendingChange != null ? pendingChange.revision() : row.modRevision();
+          long modRevision =
+ Math.max(row.modRevision(), snapshot.getChanges().findChangeRevision(row.key()));
           if (modRevision > readRevision) {
             var update =
                 new RecentChange(read.space(), Keys.concat(indexKey, row.key()), modRevision);

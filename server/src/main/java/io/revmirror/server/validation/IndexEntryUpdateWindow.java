@@ -30,9 +30,7 @@ final class IndexEntryUpdateWindow {
   }
 
   void recordCommit(ChangeSet commit) {
-    for (IndexEntryUpdates.Update update : commit.entryUpdates().getUpdates()) {
-      window.recordPosition(update.index(), update.position(), commit.revision());
-    }
+    window.recordCommit(commit.entryUpdates().getPositions(), commit.revision());
     for (int indexId : commit.entryUpdates().getIncompleteIndexIds()) {
       lowerBoundRevisionsByIndexId.put(indexId, commit.revision());
     }

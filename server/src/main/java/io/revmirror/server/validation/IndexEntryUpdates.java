@@ -1,5 +1,6 @@
 package io.revmirror.server.validation;
 
+import io.revmirror.server.state.ChangedPositions;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.server.index.IndexEntryChange;
 import java.util.ArrayList;
@@ -15,11 +16,12 @@ public final class IndexEntryUpdates {
   private static final int MAX_BYTES = 1 << 20;
   private static final int OVERHEAD_BYTES = 48;
 
-  /** An entry of {@code index}, as its index key followed by its row key. */
-  record Update(IndexDefinition index, byte[] position) {}
+  // The initial capacity, which suits a transaction that writes two rows.
+  private static final int INITIAL_COUNT = 2;
+  private static final int INITIAL_BYTES = 96;
 
-  private final List<Update> updates = new ArrayList<>();
-  private final List<Integer> incompleteIndexIds = new ArrayList<>();
+  private final ChangedPositions positions = new ChangedPositions(INITIAL_COUNT, INITIAL_BYTES);
+  private List<Integer> incompleteIndexIds = List.of();
   private int byteCount;
 
   void addUpdate(IndexEntryChange update, CostMeter meter) {
@@ -27,14 +29,16 @@ public final class IndexEntryUpdates {
       int updateBytes = OVERHEAD_BYTES + update.indexKey().length + update.key().length;
       meter.chargeCopy(updateBytes);
       byteCount += updateBytes;
-      updates.add(new Update(update.index(), update.buildPosition()));
+      positions.addEntry(update.index(), update.indexKey(), update.key());
     } else if (!incompleteIndexIds.contains(update.index().id())) {
+      incompleteIndexIds = new ArrayList<>(incompleteIndexIds);
       incompleteIndexIds.add(update.index().id());
     }
   }
 
-  List<Update> getUpdates() {
-    return updates;
+  /** Returns the entries, each in the space of its index. */
+  public ChangedPositions getPositions() {
+    return positions;
   }
 
   /** Returns the indexes of the omitted updates. */

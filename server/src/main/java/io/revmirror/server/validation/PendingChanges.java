@@ -1,35 +1,60 @@
 package io.revmirror.server.validation;
 
+import static java.util.Objects.requireNonNull;
+
 import io.revmirror.engine.RowReader;
+import io.revmirror.engine.RowVisitor;
 import io.revmirror.engine.model.KeyRange;
-import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.model.StoredRow;
 import io.revmirror.server.index.IndexEntryChange;
+import io.revmirror.server.state.ConflictWindow;
 import io.revmirror.server.state.RecentChange;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The accepted commits that the engine has not published. Cheap ones are merged into overlays, and
- * each expensive one is a {@link ChangeLayer} between the overlays and the engine.
+ * The rows and entry counts after the accepted commits that the engine has not published.
+ *
+ * <p>Accepting a commit only queues it. The conflict window gives the commit that last changed a
+ * key. For a scan or a count, the cheap commits are first merged into overlays. Each expensive one
+ * has a {@link ChangeLayer} instead, which lies between the overlays and the engine.
  */
-final class PendingChanges {
-  private final ArrayDeque<ChangeSet> commits = new ArrayDeque<>();
-  private final List<ChangeLayer> layers = new ArrayList<>();
-  private final IndexEntryOverlay entries = new IndexEntryOverlay();
-  private final RowOverlay rows;
+final class PendingChanges implements RowReader {
+  /** Their revisions are consecutive, and end with {@code revision}. */
+  private final List<ChangeSet> commits = new ArrayList<>();
+
+  private final List<ChangeSet> layeredCommits = new ArrayList<>();
+  private final IndexEntryOverlay entryOverlay = new IndexEntryOverlay();
+  private final RowOverlay rowOverlay;
+  private final Supplier<RowReader> publishedRows;
   private final CostMeter meter;
 
-  PendingChanges(Supplier<RowReader> publishedRows, long revision, CostMeter meter) {
-    this.rows =
-        new RowOverlay(() -> applyLayers(new MeteredRows(publishedRows.get(), meter)), revision);
+  /** Holds every commit before {@link #addCommit} gets it. It is null off the core loop. */
+  private final @Nullable ConflictWindow window;
+
+  private long revision;
+
+  // The revisions up to which the commits are merged into each overlay.
+  private long rowOverlayRevision;
+  private long entryOverlayRevision;
+
+  PendingChanges(
+      Supplier<RowReader> publishedRows,
+      long revision,
+      @Nullable ConflictWindow window,
+      CostMeter meter) {
+    this.publishedRows = () -> new MeteredRows(publishedRows.get(), meter);
+    this.rowOverlay = new RowOverlay(this::applyLayers, revision);
+    this.revision = revision;
+    this.window = window;
     this.meter = meter;
   }
 
-  RowOverlay getRows() {
-    return rows;
+  @Override
+  public long getRevision() {
+    return revision;
   }
 
   List<ChangeSet> listCommits() {
@@ -38,79 +63,100 @@ final class PendingChanges {
 
   void addCommit(ChangeSet commit) {
     commits.add(commit);
-    rows.setRevision(commit.revision());
-    ChangeLayer layer = commit.layer();
-    if (layer != null) {
-      layers.add(layer);
-      layer.overwriteOlderWrites(rows);
-      return;
-    }
-    for (RowChange change : commit.rowChanges()) {
-      rows.writeRow(change.key(), change.row(), commit.revision());
-    }
-    for (IndexEntryChange change : commit.entryChanges()) {
-      entries.addChange(change, commit.revision());
+    revision = commit.revision();
+    if (commit.layer() != null) {
+      layeredCommits.add(commit);
     }
   }
 
-  void discardThrough(long revision) {
-    if (commits.isEmpty() || commits.getFirst().revision() > revision) {
-      return;
+  void discardThrough(long publishedRevision) {
+    int publishedCount = findIndexAfter(publishedRevision);
+    if (publishedCount > 0) {
+      commits.subList(0, publishedCount).clear();
+      layeredCommits.removeIf(commit -> commit.revision() <= publishedRevision);
+      rowOverlay.discardThrough(publishedRevision);
+      entryOverlay.discardThrough(publishedRevision);
     }
-    while (!commits.isEmpty() && commits.getFirst().revision() <= revision) {
-      commits.removeFirst();
-    }
-    layers.removeIf(layer -> layer.getRevision() <= revision);
-    rows.discardThrough(revision);
-    entries.discardThrough(revision);
   }
 
-  /** Returns the newest change of {@code key} after {@code readRevision}. */
-  @Nullable RecentChange findKeyChange(byte[] key, long readRevision) {
-    RecentChange change = rows.findChange(key, readRevision);
-    if (change != null || layers.isEmpty()) {
-      return change;
+  @Override
+  public @Nullable StoredRow getRow(byte[] key) {
+    long baseRevision = revision - commits.size();
+    if (window == null || window.getLowerBoundRevision() > baseRevision) {
+      return getRowOverlay().getRow(key);
     }
-    HashedKey hashedKey = new HashedKey(key);
-    for (ChangeLayer layer : layers) {
-      if (layer.getRevision() > readRevision && layer.changesKey(hashedKey)) {
-        change = new RecentChange(Keys.ROW_SPACE, key, layer.getRevision());
+    RecentChange change = window.findKeyChange(key, baseRevision);
+    if (change == null) {
+      return publishedRows.get().getRow(key);
+    }
+    ChangeSet commit = commits.get(findIndexAfter(change.revision() - 1));
+    return requireNonNull(commit.findRowChange(key)).row();
+  }
+
+  @Override
+  public void scanRows(KeyRange range, boolean reverse, long limit, RowVisitor visitor) {
+    getRowOverlay().scanRows(range, reverse, limit, visitor);
+  }
+
+  @Override
+  public long countRows(KeyRange range) {
+    return getRowOverlay().countRows(range);
+  }
+
+  /** Returns the revision of the last pending change of {@code key}, or 0 if there is none. */
+  long findChangeRevision(byte[] key) {
+    long changeRevision = getRowOverlay().findWriteRevision(key);
+    for (ChangeSet commit : layeredCommits) {
+      if (commit.revision() > changeRevision && commit.findRowChange(key) != null) {
+        changeRevision = commit.revision();
       }
     }
-    return change;
-  }
-
-  /** Returns the newest change of a row in {@code range} after {@code readRevision}. */
-  @Nullable RecentChange findRowChange(KeyRange range, long readRevision) {
-    return RecentChange.selectLater(
-        rows.findChange(range, readRevision), findLayerChange(Keys.ROW_SPACE, range, readRevision));
-  }
-
-  /**
-   * Returns the newest change by an expensive commit in {@code range} after {@code readRevision}.
-   */
-  @Nullable RecentChange findLayerChange(int space, KeyRange range, long readRevision) {
-    RecentChange newest = null;
-    for (ChangeLayer layer : layers) {
-      if (layer.getRevision() > readRevision) {
-        newest = RecentChange.selectLater(newest, layer.findChange(space, range));
-      }
-    }
-    return newest;
+    return changeRevision;
   }
 
   long sumDeltas(int indexId, KeyRange positions) {
-    long sum = entries.sumDeltas(indexId, positions, meter);
-    for (ChangeLayer layer : layers) {
-      sum += layer.sumDeltas(indexId, positions);
+    for (int index = findIndexAfter(entryOverlayRevision); index < commits.size(); index++) {
+      ChangeSet commit = commits.get(index);
+      if (commit.layer() == null) {
+        for (IndexEntryChange change : commit.entryChanges()) {
+          entryOverlay.addChange(change, commit.revision());
+        }
+      }
+    }
+    entryOverlayRevision = revision;
+    long sum = entryOverlay.sumDeltas(indexId, positions, meter);
+    for (ChangeSet commit : layeredCommits) {
+      sum += requireNonNull(commit.layer()).sumDeltas(indexId, positions);
     }
     return sum;
   }
 
-  private RowReader applyLayers(RowReader publishedRows) {
-    RowReader layered = publishedRows;
-    for (ChangeLayer layer : layers) {
-      layered = layer.applyTo(layered);
+  /** Returns the overlay, after merging the commits that it lacks. */
+  RowOverlay getRowOverlay() {
+    for (int index = findIndexAfter(rowOverlayRevision); index < commits.size(); index++) {
+      ChangeSet commit = commits.get(index);
+      ChangeLayer layer = commit.layer();
+      if (layer != null) {
+        layer.overwriteOlderWrites(commit, rowOverlay);
+        continue;
+      }
+      for (RowChange change : commit.rowChanges()) {
+        rowOverlay.writeRow(change.key(), change.row(), commit.revision());
+      }
+    }
+    rowOverlayRevision = revision;
+    return rowOverlay;
+  }
+
+  /** Returns the index of the first commit after {@code earlierRevision}, or the commit count. */
+  private int findIndexAfter(long earlierRevision) {
+    return Math.clamp(commits.size() - (revision - earlierRevision), 0, commits.size());
+  }
+
+  private RowReader applyLayers() {
+    RowReader layered = publishedRows.get();
+    for (ChangeSet commit : layeredCommits) {
+      layered = requireNonNull(commit.layer()).applyTo(commit, layered);
     }
     return layered;
   }

@@ -1,5 +1,6 @@
 package io.revmirror.server.validation;
 
+import io.revmirror.server.state.ReplicatedState;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.engine.Engine;
@@ -28,9 +29,6 @@ import org.jspecify.annotations.Nullable;
  * those commits.
  */
 public final class PendingState {
-  /** Several times what the unpublished batches can hold. */
-  private static final int ENTRY_WINDOW_BYTES = 16 << 20;
-
   private final Engine engine;
   private final CostMeter meter = new CostMeter(Long.MAX_VALUE);
   private final PendingChanges changes;
@@ -42,10 +40,14 @@ public final class PendingState {
 
   private final BackfillQueue backfillQueue;
   private final IndexEntryUpdateWindow updateWindow;
-  private final ConflictWindow entryWindow;
+  private final ConflictWindow window;
   private final RemovalWindow removalWindow = new RemovalWindow();
   private IndexCatalog catalog;
   private long catalogRevision;
+
+  /** No later commit has changed the catalog in any way. */
+  private long lastCatalogChangeRevision;
+
   private long prefixCatalogRevision;
   private IndexDeriver deriver;
   private @Nullable EngineView view;
@@ -53,16 +55,24 @@ public final class PendingState {
 
   private boolean isClusterUpgraded;
   private List<String> revokedNames = List.of();
-  private List<SkippedRange> skippedRanges = List.of();
+  private final List<SkippedRange> skippedRanges;
   private final HeadroomUsage headroomUsage = new HeadroomUsage();
   private final FreeSpaceBudget freeSpace = new FreeSpaceBudget();
   private WriteRestriction writeRestriction = WriteRestriction.NONE;
 
-  /** Starts from {@code engine}, which must have published every committed batch. */
-  public PendingState(Engine engine) {
-    this.engine = engine;
-    this.changes = new PendingChanges(this::getView, engine.getRevision(), meter);
-    this.rows = changes.getRows();
+  /** Starts from {@code state}, whose engine must have published every committed batch. */
+  public PendingState(ReplicatedState state) {
+    this.engine = state.getEngine();
+    this.window = state.getConflictWindow();
+    if (window.getRevision() != engine.getRevision()) {
+      throw new IllegalStateException(
+          "the conflict window is at revision %d, expected %d"
+              .formatted(window.getRevision(), engine.getRevision()));
+    }
+    this.changes = new PendingChanges(this::getView, engine.getRevision(), window, meter);
+    this.rows = changes;
+    this.skippedRanges = state.getSkippedRanges();
+    this.lastCatalogChangeRevision = engine.getRevision();
     this.dependencies = null;
     this.catalog = engine.getWriterView().getCatalog();
     this.catalogRevision = engine.getRevision();
@@ -70,21 +80,20 @@ public final class PendingState {
     this.deriver = new IndexDeriver(catalog);
     this.backfillQueue = new BackfillQueue(catalog);
     this.updateWindow = new IndexEntryUpdateWindow(engine.getRevision());
-    this.entryWindow = new ConflictWindow(ENTRY_WINDOW_BYTES, engine.getRevision());
   }
 
   private PendingState(PendingState source, EngineView view, Dependencies dependencies) {
     this.engine = source.engine;
     this.view = view;
-    this.changes = new PendingChanges(() -> view, view.getRevision(), meter);
-    this.rows = dependencies.recordReads(changes.getRows());
+    this.changes = new PendingChanges(() -> view, view.getRevision(), /* window= */ null, meter);
+    this.rows = dependencies.recordReads(changes);
     this.dependencies = dependencies;
     this.catalog = source.catalog;
     this.catalogRevision = source.catalogRevision;
     this.prefixCatalogRevision = source.prefixCatalogRevision;
     this.deriver = source.deriver;
     this.updateWindow = source.updateWindow;
-    this.entryWindow = source.entryWindow;
+    this.window = source.window;
     this.backfillQueue = source.backfillQueue.createSnapshot();
 
     this.isClusterUpgraded = source.isClusterUpgraded;
@@ -98,7 +107,7 @@ public final class PendingState {
   }
 
   public long getRevision() {
-    return rows.getRevision();
+    return changes.getRevision();
   }
 
   public long getPublishedRevision() {
@@ -123,10 +132,6 @@ public final class PendingState {
 
   List<SkippedRange> getSkippedRanges() {
     return skippedRanges;
-  }
-
-  public void setSkippedRanges(List<SkippedRange> ranges) {
-    skippedRanges = ranges;
   }
 
   public WriteRestriction getWriteRestriction() {
@@ -159,16 +164,13 @@ public final class PendingState {
   /** Makes {@code commit}, which must have the next revision, visible to later validation. */
   public void addCommit(ChangeSet commit) {
 
+    window.recordCommit(commit.positions(), commit.revision());
     changes.addCommit(commit);
     updateWindow.recordCommit(commit);
     removalWindow.recordCommit(commit);
-    if (commit.layer() == null) {
-      for (IndexEntryChange change : commit.entryChanges()) {
-        entryWindow.recordPosition(change.index(), change.buildPosition(), commit.revision());
-      }
-    }
     commitObserver.accept(commit);
     if (!commit.catalogChange().isEmpty()) {
+      lastCatalogChangeRevision = commit.revision();
       if (!commit.catalogChange().isProgressIn(catalog)) {
         catalogRevision = commit.revision();
       }
@@ -199,6 +201,11 @@ public final class PendingState {
   /** Returns a revision after which the prefix catalog has not changed. */
   long getPrefixCatalogRevision() {
     return prefixCatalogRevision;
+  }
+
+  /** Returns true only if the catalog is exactly that of {@code revision}. */
+  boolean isCatalogUnchanged(long revision) {
+    return revision >= lastCatalogChangeRevision;
   }
 
   BackfillQueue getBackfillQueue() {
@@ -270,11 +277,6 @@ public final class PendingState {
 
   IndexEntryUpdateWindow getUpdateWindow() {
     return updateWindow;
-  }
-
-  /** Returns the entry changes of this leader's commits, except for those with a layer. */
-  ConflictWindow getEntryWindow() {
-    return entryWindow;
   }
 
   RemovalWindow getRemovalWindow() {

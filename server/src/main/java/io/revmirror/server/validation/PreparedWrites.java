@@ -1,5 +1,7 @@
 package io.revmirror.server.validation;
 
+import io.revmirror.server.state.PositionHashes;
+import org.jspecify.annotations.Nullable;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.KeyRange;
@@ -13,19 +15,15 @@ import java.util.List;
  * baseRevision}, nor the prefix catalog, and the indexes {@linkplain #isValidFor are equivalent}.
  *
  * @param keys the key of every write, including those that changed nothing
+ * @param keyHashes the {@link PositionHashes} of {@code keys}
+ * @param readHashes the {@link ReadHashes} of the request, if it has them
  * @param costNanos the {@linkplain CostMeter cost} of the request
  */
 public record PreparedWrites(
-    long baseRevision, IndexCatalog catalog, List<byte[]> keys, ChangeSet changes, long costNanos) {
+    long baseRevision, IndexCatalog catalog, List<byte[]> keys, int[] keyHashes, int @Nullable [] readHashes, ChangeSet changes, long costNanos) {
   /** Stands for the writes of a request that must be evaluated on a worker. */
   static final PreparedWrites EXPENSIVE =
-      new PreparedWrites(0, IndexCatalog.EMPTY, List.of(), ChangeSet.EMPTY, Long.MAX_VALUE);
-
-  public boolean isCurrent(PendingState pending, ReadValidator validator) {
-    return baseRevision >= pending.getPrefixCatalogRevision()
-        && isValidFor(pending.getCatalog())
-        && validator.areRowsUnchanged(keys, baseRevision);
-  }
+      new PreparedWrites(0, IndexCatalog.EMPTY, List.of(), new int[0], null, ChangeSet.EMPTY, Long.MAX_VALUE);
 
   /** An index id fixes the specification, so only a state, a phase or a cursor can differ. */
   boolean isValidFor(IndexCatalog laterCatalog) {

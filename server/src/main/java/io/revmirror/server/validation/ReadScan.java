@@ -18,9 +18,8 @@ import org.jspecify.annotations.Nullable;
  * hand-off orders the two threads' accesses.
  */
 public final class ReadScan {
-  /** The changes after some revision: the applied ones, the updates and the pending commits. */
-  private record Changes(
-      List<WindowSnapshot> windows, WindowSnapshot updates, List<ChangeSet> commits) {}
+  /** The changes and the updates within index entries after some revision. */
+  private record Changes(List<WindowSnapshot> windows, WindowSnapshot updates) {}
 
   private final ReplicatedState state;
   private final PendingState pending;
@@ -80,10 +79,7 @@ public final class ReadScan {
         state.findConflictWindows(revision).stream()
             .map(window -> window.createSnapshot(revision))
             .toList(),
-        pending.getUpdateWindow().createSnapshot(revision),
-        pending.getChanges().listCommits().stream()
-            .filter(commit -> commit.revision() > revision)
-            .toList());
+        pending.getUpdateWindow().createSnapshot(revision));
   }
 
   private void searchChanges(Changes changes) {
@@ -93,20 +89,6 @@ public final class ReadScan {
       changes
           .windows()
           .forEach(window -> recordChange(Keys.ROW_SPACE, window.findRangeDeletion(keys)));
-      changes
-          .commits()
-          .forEach(commit -> recordChange(Keys.ROW_SPACE, commit.findRangeDeletion(keys)));
-    }
-    for (ChangeSet commit : changes.commits()) {
-      var _ =
-          commit.changesPosition(
-              (space, position) -> {
-                boolean wasRead = reads.containsPosition(space, position);
-                if (wasRead) {
-                  recordChange(space, new RecentChange(space, position, commit.revision()));
-                }
-                return wasRead;
-              });
     }
   }
 

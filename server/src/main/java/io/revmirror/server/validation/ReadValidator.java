@@ -20,9 +20,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds out whether anything that a transaction read has changed since its read revision (P3). An
- * applied change is in the conflict window and an accepted one is in the pending state, so together
- * they hold every revision up to the one that the commit would follow.
+ * Finds out whether anything that a transaction read has changed since its read revision (P3). The
+ * conflict window holds both the applied and the accepted changes, so it ends at the revision that
+ * the commit would follow.
  */
 public final class ReadValidator {
   private static final int MAX_READ_COUNT = 100_000;
@@ -56,13 +56,14 @@ public final class ReadValidator {
   /**
    * Returns the newest change that invalidates the request's reads, or null if there is none.
    *
+   * @param prepared its preparation, if any
    * @param scan the scan that a worker made for {@code request}, if any
    * @param searchMeter is charged for the changes that ranges are compared with
    * @throws CommitException if the reads cannot be validated
    * @throws CostLimitException if they need such a scan, or exceed {@code searchMeter}
    */
   public @Nullable RecentChange findConflict(
-      CommitRequest fullRequest, @Nullable ReadScan scan, CostMeter searchMeter) {
+      CommitRequest fullRequest, @Nullable PreparedWrites prepared, @Nullable ReadScan scan, CostMeter searchMeter) {
     CommitRequest request = omitRangesWithoutRemovals(fullRequest);
     long readRevision = request.readRevision();
     if (readRevision > pending.getRevision()) {
@@ -78,6 +79,9 @@ public final class ReadValidator {
     RecentChange catalogChange = findCatalogChange(request);
     if (catalogChange != null) {
       return catalogChange;
+    }
+    if (prepared != null && areReadHashesUnchanged(prepared, readRevision)) {
+      return null;
     }
     int readCount = request.readKeys().size() + request.readRanges().size();
     if (readCount == 0) {
@@ -129,6 +133,23 @@ public final class ReadValidator {
     return !windows.isEmpty() && findKeyChange(keys, revision, windows) == null;
   }
 
+  /** Returns whether the effect of {@code prepared} on the pending state is still the same. */
+  public boolean isCurrent(PreparedWrites prepared) {
+    long baseRevision = prepared.baseRevision();
+    return baseRevision >= pending.getPrefixCatalogRevision()
+ && (pending.isCatalogUnchanged(baseRevision) || prepared.isValidFor(pending.getCatalog()))
+        && (state.getConflictWindow().areHashesUnchanged(prepared.keyHashes(), baseRevision)
+            || areRowsUnchanged(prepared.keys(), baseRevision));
+  }
+
+  /** The hashes are those of queryable indexes only while the catalog is the same. */
+  private boolean areReadHashesUnchanged(PreparedWrites prepared, long readRevision) {
+    int[] hashes = prepared.readHashes();
+    return hashes != null
+        && pending.getCatalogRevision() <= prepared.baseRevision()
+        && state.getConflictWindow().areHashesUnchanged(hashes, readRevision);
+  }
+
   private CommitRequest omitRangesWithoutRemovals(CommitRequest request) {
     return pending.getRemovalWindow().omitRangesWithoutRemovals(request, pending.getRevision());
   }
@@ -156,8 +177,6 @@ public final class ReadValidator {
       List<byte[]> keys, long readRevision, List<ConflictWindow> windows) {
     RecentChange newest = null;
     for (byte[] key : keys) {
-      newest =
-          RecentChange.selectLater(newest, pending.getChanges().findKeyChange(key, readRevision));
       for (ConflictWindow window : windows) {
         newest = RecentChange.selectLater(newest, window.findKeyChange(key, readRevision));
       }
@@ -184,11 +203,6 @@ public final class ReadValidator {
           RecentChange.selectLater(
               newest, window.findRangeDeletion(keys, request.readRevision(), onComparison));
     }
-    for (ChangeSet commit : pending.getChanges().listCommits()) {
-      if (commit.revision() > request.readRevision()) {
-        newest = RecentChange.selectLater(newest, commit.findRangeDeletion(keys));
-      }
-    }
     return newest;
   }
 
@@ -203,10 +217,6 @@ public final class ReadValidator {
   private @Nullable RecentChange findRowChange(
       RangeSet keys, long readRevision, List<ConflictWindow> windows, Runnable onComparison) {
     RecentChange newest = null;
-    for (KeyRange range : keys.getRanges()) {
-      newest =
-          RecentChange.selectLater(newest, pending.getChanges().findRowChange(range, readRevision));
-    }
     for (ConflictWindow window : windows) {
       newest =
           RecentChange.selectLater(newest, window.findRowChange(keys, readRevision, onComparison));
@@ -267,16 +277,7 @@ public final class ReadValidator {
       Runnable onComparison) {
 
     IndexDefinition index = pending.requireReadyIndex(indexId);
-    ConflictWindow accepted = pending.getEntryWindow();
-    long coveredRevision = Math.max(readRevision, pending.getPublishedRevision());
-    if (coveredRevision < accepted.getLowerBoundRevision()) {
-      throw createTooOldFailure(readRevision);
-    }
-    RecentChange newest = accepted.findEntryChange(index, positions, coveredRevision, onComparison);
-    for (KeyRange range : positions.getRanges()) {
-      RecentChange change = pending.getChanges().findLayerChange(indexId, range, readRevision);
-      newest = RecentChange.selectLater(newest, change);
-    }
+    RecentChange newest = null;
     for (ConflictWindow window : windows) {
       RecentChange change = window.findEntryChange(index, positions, readRevision, onComparison);
       newest = RecentChange.selectLater(newest, change);

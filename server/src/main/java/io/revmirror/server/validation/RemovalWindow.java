@@ -27,6 +27,9 @@ final class RemovalWindow {
 
   void recordCommit(ChangeSet commit) {
     long revision = commit.revision();
+    if (revision <= lowerBoundRevision) {
+      return;
+    }
     for (RowChange change : commit.rowChanges()) {
       if (revision <= lowerBoundRevision) {
         return;

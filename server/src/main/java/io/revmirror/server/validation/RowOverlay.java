@@ -49,10 +49,6 @@ final class RowOverlay implements RowReader {
     return revision;
   }
 
-  void setRevision(long revision) {
-    this.revision = revision;
-  }
-
   /** Adds a write, and returns whether it is the only one of {@code key} in this overlay. */
   boolean writeRow(byte[] key, @Nullable StoredRow row, long writeRevision) {
     RowWrite write = new RowWrite(new HashedKey(key), row, writeRevision);
@@ -78,16 +74,10 @@ final class RowOverlay implements RowReader {
     }
   }
 
-  @Nullable RecentChange findChange(byte[] key, long readRevision) {
-    return toChange(writes.get(new HashedKey(key)), readRevision);
-  }
-
-  @Nullable RecentChange findChange(KeyRange range, long readRevision) {
-    RecentChange newest = null;
-    for (RowWrite write : selectWrites(range).values()) {
-      newest = RecentChange.selectLater(newest, toChange(write, readRevision));
-    }
-    return newest;
+  /** Returns the revision of the write of {@code key}, or 0 if this overlay has none. */
+  long findWriteRevision(byte[] key) {
+    RowWrite write = writes.get(new HashedKey(key));
+    return write == null ? 0 : write.revision();
   }
 
   @Override
@@ -117,9 +107,4 @@ final class RowOverlay implements RowReader {
     return range.selectEntries(sortedWrites);
   }
 
-  private static @Nullable RecentChange toChange(@Nullable RowWrite write, long readRevision) {
-    return write != null && write.revision() > readRevision
-        ? new RecentChange(Keys.ROW_SPACE, write.key(), write.revision())
-        : null;
-  }
 }

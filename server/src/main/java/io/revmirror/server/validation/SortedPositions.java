@@ -23,6 +23,10 @@ final class SortedPositions {
     Arrays.sort(elements, ORDER);
   }
 
+  int getSize() {
+    return elements.length;
+  }
+
   int getChangeIndex(int rank) {
     return elements[rank].changeIndex();
   }
@@ -35,13 +39,6 @@ final class SortedPositions {
   int findEndRank(KeyRange range) {
     byte[] end = range.isEmpty() ? range.from() : range.toExclusive();
     return end == null ? elements.length : countBelow(end);
-  }
-
-  byte @Nullable [] findFirstPosition(KeyRange range) {
-    int rank = findStartRank(range);
-    return rank < elements.length && range.contains(elements[rank].position())
-        ? elements[rank].position()
-        : null;
   }
 
   private int countBelow(byte[] position) {

@@ -1,5 +1,6 @@
 package io.revmirror.server.validation;
 
+import java.util.Arrays;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.ViewExpiredException;
@@ -52,7 +53,10 @@ public final class WritePreparer {
       RowWrites.executeWrites(writes, view, draft);
       ChangeSet changes = draft.buildChangeSet();
       long costNanos = Math.max(estimatedNanos, meter.getCostNanos());
-      return new PreparedWrites(view.getRevision(), view.getCatalog(), keys, changes, costNanos);
+      int[] keyHashes = new int[changes.rowChanges().size()];
+      Arrays.setAll(keyHashes, changes.positions()::getHash);
+      int[] readHashes = ReadHashes.hashReads(request, view.getCatalog());
+      return new PreparedWrites(view.getRevision(), view.getCatalog(), keys, keyHashes, readHashes, changes, costNanos);
     } catch (CostLimitException e) {
       return PreparedWrites.EXPENSIVE;
     } catch (CommitException | ViewExpiredException e) {

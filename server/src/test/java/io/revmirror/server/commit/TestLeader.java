@@ -43,6 +43,7 @@ final class TestLeader implements History, AutoCloseable {
   private Duration evaluationTime = Duration.ZERO;
   private int evaluationCount;
   private long mirrorRevision;
+  private boolean isPublicationPaused;
 
   TestLeader(CommitConfig config) {
     this.config = config;
@@ -57,6 +58,12 @@ final class TestLeader implements History, AutoCloseable {
   /** Sets how long the worker takes for each expensive operation. */
   void setEvaluationTime(Duration duration) {
     evaluationTime = duration;
+  }
+
+  /** While it is paused, views lack the applied batches, as they do briefly on a node. */
+  void setPublicationPaused(boolean paused) {
+    isPublicationPaused = paused;
+    engine.publish();
   }
 
   ManualRuntime getRuntime() {
@@ -215,7 +222,9 @@ final class TestLeader implements History, AutoCloseable {
     ChangeBatch batch = ChangeBatch.decode(proposed.remove().getBytes());
     marks.add(state.apply(batch));
     engine.apply(batch);
-    engine.publish();
+    if (!isPublicationPaused) {
+      engine.publish();
+    }
     history.add(batch);
     return batch;
   }
@@ -230,6 +239,7 @@ final class TestLeader implements History, AutoCloseable {
   }
 
   private void startTerm() {
+    engine.publish();
     pipeline =
         new CommitPipeline(
             state, config, runtime, runtime, this::submitEvaluation, this, proposed::add);
