@@ -1,6 +1,5 @@
 package io.revmirror.engine.batch;
 
-import org.jspecify.annotations.Nullable;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.KeyRange;
@@ -8,6 +7,7 @@ import io.revmirror.engine.model.PrefixCatalog;
 import io.revmirror.engine.model.PrefixEntry;
 import io.revmirror.engine.model.TransactionId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes one {@link ChangeBatch}. Each commit is {@link #beginCommit}, its changes, then {@link

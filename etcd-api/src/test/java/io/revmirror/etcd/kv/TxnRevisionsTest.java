@@ -1,6 +1,5 @@
 package io.revmirror.etcd.kv;
 
-import io.revmirror.server.state.ReplicatedState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.StatusRuntimeException;
@@ -11,6 +10,7 @@ import io.revmirror.etcd.api.EncodedTxnResponse;
 import io.revmirror.etcd.api.TxnRequest;
 import io.revmirror.protocol.security.Identity;
 import io.revmirror.server.commit.ProcedureResult;
+import io.revmirror.server.state.ReplicatedState;
 import io.revmirror.server.validation.CommitDraft;
 import io.revmirror.server.validation.CommitException;
 import io.revmirror.server.validation.PendingState;
@@ -25,7 +25,8 @@ class TxnRevisionsTest {
 
   @AutoClose private final ResponseMemory memory = new ResponseMemory(Long.MAX_VALUE);
   @AutoClose private final Engine engine = OffHeapEngine.createEmpty(1, 0);
-  private final PendingState state = new PendingState(new ReplicatedState(engine, new byte[0], 1 << 20));
+  private final PendingState state =
+      new PendingState(new ReplicatedState(engine, new byte[0], 1 << 20));
 
   @Test
   void rebasedResponseEqualsThatOfALaterExecution() {

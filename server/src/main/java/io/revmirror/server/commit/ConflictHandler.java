@@ -1,6 +1,5 @@
 package io.revmirror.server.commit;
 
-import io.revmirror.server.validation.PreparedWrites;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.ReadRange;
@@ -13,6 +12,7 @@ import io.revmirror.server.validation.ChangeSet;
 import io.revmirror.server.validation.CommitException;
 import io.revmirror.server.validation.CostMeter;
 import io.revmirror.server.validation.PendingState;
+import io.revmirror.server.validation.PreparedWrites;
 import io.revmirror.server.validation.ReadScan;
 import io.revmirror.server.validation.ReadValidator;
 import io.revmirror.server.validation.SortedReads;

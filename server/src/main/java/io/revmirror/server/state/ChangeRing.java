@@ -32,7 +32,6 @@ final class ChangeRing {
   /** Bounds the time of {@link #mayHaveHash} on a chain that a hot position shares. */
   private static final int MAX_FINGERPRINT_COUNT = 8;
 
-
   private static final int SPACE_CHAIN_COUNT = 64;
   private static final int HASH_CHAINS_PER_SEGMENT = 32;
 

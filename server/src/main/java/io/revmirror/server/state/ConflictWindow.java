@@ -1,13 +1,10 @@
 package io.revmirror.server.state;
 
-import io.revmirror.engine.batch.ChangeType;
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeCursor;
+import io.revmirror.engine.batch.ChangeType;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.IndexDefinition;
-import io.revmirror.engine.model.IndexTrees;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import java.util.Arrays;
@@ -51,7 +48,8 @@ public final class ConflictWindow {
   }
 
   /**
-   * Records the commits of {@code batch} after {@link #getRevision}, and returns the catalog with the index changes of all.
+   * Records the commits of {@code batch} after {@link #getRevision}, and returns the catalog with
+   * the index changes of all.
    *
    * @param baseCatalog the indexes at the batch's base revision or later. Entries of an index that
    *     is not ready are skipped, because no read of that index passes validation.

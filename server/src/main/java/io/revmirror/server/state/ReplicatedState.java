@@ -211,7 +211,9 @@ public final class ReplicatedState {
     if (readRevision >= window.getLowerBoundRevision()) {
       return List.of(window);
     }
-    return rebuiltWindow != null && window.getLowerBoundRevision() == initialRevision && readRevision >= rebuiltWindow.getLowerBoundRevision()
+    return rebuiltWindow != null
+            && window.getLowerBoundRevision() == initialRevision
+            && readRevision >= rebuiltWindow.getLowerBoundRevision()
         ? List.of(window, rebuiltWindow)
         : List.of();
   }

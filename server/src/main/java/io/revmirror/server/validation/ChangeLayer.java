@@ -4,10 +4,8 @@ import io.revmirror.engine.RowReader;
 import io.revmirror.engine.RowVisitor;
 import io.revmirror.engine.model.IndexTrees;
 import io.revmirror.engine.model.KeyRange;
-import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.server.index.IndexEntryChange;
-import io.revmirror.server.state.RecentChange;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -17,8 +15,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An index of the changes of one expensive commit, hashed and sorted by a worker. The pending state adds and
- * drops it in constant time, whatever its size. Immutable.
+ * An index of the changes of one expensive commit, hashed and sorted by a worker. The pending state
+ * adds and drops it in constant time, whatever its size. Immutable.
  */
 public final class ChangeLayer {
   /** One index's changes, with the running sums of their deltas in position order. */

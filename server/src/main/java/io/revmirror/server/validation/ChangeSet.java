@@ -1,24 +1,23 @@
 package io.revmirror.server.validation;
 
-import io.revmirror.engine.batch.EncodedChanges;
-import io.revmirror.server.state.ChangedPositions;
-import java.util.Arrays;
 import io.revmirror.engine.batch.ChangeBatchBuilder;
+import io.revmirror.engine.batch.EncodedChanges;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.server.index.IndexEntryChange;
+import io.revmirror.server.state.ChangedPositions;
 import io.revmirror.server.state.RangeSet;
 import io.revmirror.server.state.RecentChange;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that one validated commit changes. An empty one takes no revision. Immutable.
  *
- * <p>The thread that evaluates a commit also encodes and hashes its changes. To accept it at a later
- * revision, the core loop reads only that flat form, and none of the objects in the lists.
+ * <p>The thread that evaluates a commit also encodes and hashes its changes. To accept it at a
+ * later revision, the core loop reads only that flat form, and none of the objects in the lists.
  */
 public final class ChangeSet {
   public static final ChangeSet EMPTY = new ChangeSet(0, List.of(), List.of(), CatalogChange.NONE);

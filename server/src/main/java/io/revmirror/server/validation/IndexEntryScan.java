@@ -56,7 +56,7 @@ final class IndexEntryScan {
         (indexKey, row) -> {
           snapshot.getMeter().chargeRowRead(row);
           long modRevision =
- Math.max(row.modRevision(), snapshot.getChanges().findChangeRevision(row.key()));
+              Math.max(row.modRevision(), snapshot.getChanges().findChangeRevision(row.key()));
           if (modRevision > readRevision) {
             var update =
                 new RecentChange(read.space(), Keys.concat(indexKey, row.key()), modRevision);

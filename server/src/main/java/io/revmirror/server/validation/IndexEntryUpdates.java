@@ -1,8 +1,7 @@
 package io.revmirror.server.validation;
 
-import io.revmirror.server.state.ChangedPositions;
-import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.server.index.IndexEntryChange;
+import io.revmirror.server.state.ChangedPositions;
 import java.util.ArrayList;
 import java.util.List;
 

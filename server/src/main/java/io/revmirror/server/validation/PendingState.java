@@ -1,6 +1,5 @@
 package io.revmirror.server.validation;
 
-import io.revmirror.server.state.ReplicatedState;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.engine.Engine;
@@ -14,8 +13,8 @@ import io.revmirror.engine.model.KeyRange;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.read.SkippedRange;
 import io.revmirror.server.index.IndexDeriver;
-import io.revmirror.server.index.IndexEntryChange;
 import io.revmirror.server.state.ConflictWindow;
+import io.revmirror.server.state.ReplicatedState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -1,11 +1,11 @@
 package io.revmirror.server.validation;
 
-import io.revmirror.server.state.PositionHashes;
-import org.jspecify.annotations.Nullable;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.KeyRange;
+import io.revmirror.server.state.PositionHashes;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The effect of a request's writes on a published view, computed off the core loop.
@@ -20,10 +20,17 @@ import java.util.List;
  * @param costNanos the {@linkplain CostMeter cost} of the request
  */
 public record PreparedWrites(
-    long baseRevision, IndexCatalog catalog, List<byte[]> keys, int[] keyHashes, int @Nullable [] readHashes, ChangeSet changes, long costNanos) {
+    long baseRevision,
+    IndexCatalog catalog,
+    List<byte[]> keys,
+    int[] keyHashes,
+    int @Nullable [] readHashes,
+    ChangeSet changes,
+    long costNanos) {
   /** Stands for the writes of a request that must be evaluated on a worker. */
   static final PreparedWrites EXPENSIVE =
-      new PreparedWrites(0, IndexCatalog.EMPTY, List.of(), new int[0], null, ChangeSet.EMPTY, Long.MAX_VALUE);
+      new PreparedWrites(
+          0, IndexCatalog.EMPTY, List.of(), new int[0], null, ChangeSet.EMPTY, Long.MAX_VALUE);
 
   /** An index id fixes the specification, so only a state, a phase or a cursor can differ. */
   boolean isValidFor(IndexCatalog laterCatalog) {

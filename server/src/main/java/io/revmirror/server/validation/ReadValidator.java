@@ -2,7 +2,6 @@ package io.revmirror.server.validation;
 
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.IndexDefinition;
-import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.commit.CommitRequest;
@@ -63,7 +62,10 @@ public final class ReadValidator {
    * @throws CostLimitException if they need such a scan, or exceed {@code searchMeter}
    */
   public @Nullable RecentChange findConflict(
-      CommitRequest fullRequest, @Nullable PreparedWrites prepared, @Nullable ReadScan scan, CostMeter searchMeter) {
+      CommitRequest fullRequest,
+      @Nullable PreparedWrites prepared,
+      @Nullable ReadScan scan,
+      CostMeter searchMeter) {
     CommitRequest request = omitRangesWithoutRemovals(fullRequest);
     long readRevision = request.readRevision();
     if (readRevision > pending.getRevision()) {
@@ -137,7 +139,7 @@ public final class ReadValidator {
   public boolean isCurrent(PreparedWrites prepared) {
     long baseRevision = prepared.baseRevision();
     return baseRevision >= pending.getPrefixCatalogRevision()
- && (pending.isCatalogUnchanged(baseRevision) || prepared.isValidFor(pending.getCatalog()))
+        && (pending.isCatalogUnchanged(baseRevision) || prepared.isValidFor(pending.getCatalog()))
         && (state.getConflictWindow().areHashesUnchanged(prepared.keyHashes(), baseRevision)
             || areRowsUnchanged(prepared.keys(), baseRevision));
   }

@@ -5,7 +5,6 @@ import io.revmirror.engine.RowVisitor;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.StoredRow;
-import io.revmirror.server.state.RecentChange;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -106,5 +105,4 @@ final class RowOverlay implements RowReader {
     }
     return range.selectEntries(sortedWrites);
   }
-
 }

@@ -1,6 +1,5 @@
 package io.revmirror.server.validation;
 
-import java.util.Arrays;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.ViewExpiredException;
@@ -8,6 +7,7 @@ import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.Write;
 import io.revmirror.server.index.IndexDeriver;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +56,8 @@ public final class WritePreparer {
       int[] keyHashes = new int[changes.rowChanges().size()];
       Arrays.setAll(keyHashes, changes.positions()::getHash);
       int[] readHashes = ReadHashes.hashReads(request, view.getCatalog());
-      return new PreparedWrites(view.getRevision(), view.getCatalog(), keys, keyHashes, readHashes, changes, costNanos);
+      return new PreparedWrites(
+          view.getRevision(), view.getCatalog(), keys, keyHashes, readHashes, changes, costNanos);
     } catch (CostLimitException e) {
       return PreparedWrites.EXPENSIVE;
     } catch (CommitException | ViewExpiredException e) {

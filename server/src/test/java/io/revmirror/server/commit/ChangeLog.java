@@ -81,6 +81,7 @@ final class ChangeLog {
                     && Arrays.equals(other.position(), entry.position()));
         changes.add(new Change(entry.indexId(), KeyRange.ofKey(entry.position()), true));
       }
+      case DROP_INDEX -> changes.add(new Change(cursor.getIndexId(), KeyRange.ALL, true));
       default -> {}
     }
   }

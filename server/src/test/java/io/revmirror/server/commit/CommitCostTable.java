@@ -36,8 +36,8 @@ import java.util.stream.IntStream;
 public final class CommitCostTable {
   private static final Table<byte[]> DEVICES = Table.ofBytes("devices/");
   private static final Index<byte[]> BY_OWNER = DEVICES.getIndex("by_owner");
-  private static final int ROW_COUNT = 400_000;
-  private static final int OWNER_COUNT = 40_000;
+  static final int ROW_COUNT = 400_000;
+  static final int OWNER_COUNT = 40_000;
   private static final int WARM_UP_TRANSACTION_COUNT = 200_000;
   private static final int WARM_UP_GROUP_SIZE = 100;
   private static final int ROUND_COUNT = 7;
@@ -65,28 +65,34 @@ public final class CommitCostTable {
   }
 
   public static void main(String[] arguments) throws IOException {
-    try (EmbeddedCluster cluster =
-            EmbeddedCluster.start(
-                Path.of(arguments[0]),
-                3,
-                null,
-                config ->
-                    config
-                        .withCommit(CommitConfig.DEFAULT)
-                        .withStorage(config.storage().withSegmentBytes(32 << 20)));
+    try (EmbeddedCluster cluster = startCluster(Path.of(arguments[0]), 1);
         Mirror mirror = Mirror.builder().endpoints(cluster.getEndpoints()).connect()) {
       CommitCostTable table = new CommitCostTable(mirror, Integer.parseInt(arguments[3]));
-      table.loadRows();
+      loadRows(mirror);
       table.runRound(WARM_UP_GROUP_SIZE, WARM_UP_TRANSACTION_COUNT);
       int leaderId = cluster.waitUntilReady();
-      table.printCosts(leaderId, Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]));
+      int groupSize = Integer.parseInt(arguments[1]);
+      int transactionCount = Integer.parseInt(arguments[2]);
+      printCosts(leaderId, transactionCount, () -> table.runRound(groupSize, transactionCount));
       if (cluster.waitUntilReady() != leaderId) {
         throw new IllegalStateException("the leader changed during the measurement");
       }
     }
   }
 
-  private void loadRows() {
+  static EmbeddedCluster startCluster(Path directory, int clientLoopCount) throws IOException {
+    return EmbeddedCluster.start(
+        directory,
+        3,
+        null,
+        config ->
+            config
+                .withCommit(CommitConfig.DEFAULT)
+                .withClientLoopCount(clientLoopCount)
+                .withStorage(config.storage().withSegmentBytes(32 << 20)));
+  }
+
+  static void loadRows(Mirror mirror) {
     mirror.createIndex(IndexSpec.of(BY_OWNER.getName(), "devices/", IndexField.ofJson("/owner")));
     mirror.waitForIndex(BY_OWNER.getName(), Duration.ofMinutes(1));
     try (BulkWriter writer = mirror.openBulkWriter()) {
@@ -96,12 +102,13 @@ public final class CommitCostTable {
     }
   }
 
-  private void printCosts(int leaderId, int groupSize, int transactionCount) {
+  /** Prints the median costs of {@code round}, which commits {@code transactionCount}. */
+  static void printCosts(int leaderId, int transactionCount, Runnable round) {
     List<Map<String, Usage>> samples =
         IntStream.rangeClosed(0, ROUND_COUNT)
             .mapToObj(
                 _ -> {
-                  runRound(groupSize, transactionCount);
+                  round.run();
                   return measureUsage(leaderId);
                 })
             .toList();
@@ -183,17 +190,17 @@ public final class CommitCostTable {
     return increases[increases.length / 2];
   }
 
-  private static byte[] createValue(String owner) {
+  static byte[] createValue(String owner) {
     byte[] value = VALUE.clone();
     System.arraycopy(owner.getBytes(US_ASCII), 0, value, OWNER_PREFIX.length(), owner.length());
     return value;
   }
 
-  private static String formatKey(int rowId) {
+  static String formatKey(int rowId) {
     return Long.toHexString(rowId * 0x9E3779B97F4A7C15L);
   }
 
-  private static String formatOwner(int ownerId) {
+  static String formatOwner(int ownerId) {
     return "owner-" + (100_000 + ownerId);
   }
 }

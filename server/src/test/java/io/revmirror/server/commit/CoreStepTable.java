@@ -48,7 +48,8 @@ public final class CoreStepTable {
     for (int round = 0; round < 2 * ROUND_COUNT; round++) {
       String name = round % 2 == 0 ? "100,000 keys" : "100,000 ranges";
       CommitRequest request = (round % 2 == 0 ? keys : ranges).buildRequest();
-      timeStep(name + ", inline", () -> validator.findConflict(request, null, null, pending.getMeter()));
+      timeStep(
+          name + ", inline", () -> validator.findConflict(request, null, null, pending.getMeter()));
       ReadScan scan = validator.createScan(request);
       var _ =
           pending.readState(
@@ -56,7 +57,9 @@ public final class CoreStepTable {
                 scan.searchInitialChanges(pending);
                 return scan;
               });
-      timeStep(name + ", scanned", () -> validator.findConflict(request, null, scan, pending.getMeter()));
+      timeStep(
+          name + ", scanned",
+          () -> validator.findConflict(request, null, scan, pending.getMeter()));
     }
   }
 

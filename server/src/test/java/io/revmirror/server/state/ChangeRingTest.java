@@ -6,13 +6,14 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ChangeRingTest {
-  /** With 42 bytes, records end exactly at the end of each segment. */
+  /** With 40 bytes, records end exactly at the end of each segment. */
   @ParameterizedTest
-  @ValueSource(ints = {42, 50})
+  @ValueSource(ints = {40, 50})
   void snapshotKeepsItsRecordsWhileTheRingWrapsAround(int positionBytes) {
     ChangeRing ring = new ChangeRing(1 << 18, 0);
     appendRevisions(ring, 1, 8192, positionBytes);
@@ -25,6 +26,19 @@ class ChangeRingTest {
             0, 6000, (buffer, start, _) -> !visited.add(ByteBuffer.wrap(buffer).getLong(start)));
 
     assertThat(visited.reversed()).isEqualTo(LongStream.rangeClosed(6001, 8192).boxed().toList());
+  }
+
+  @Test
+  void truncationBelowTheEvictedRecordsLowersTheBound() {
+    ChangeRing ring = new ChangeRing(1 << 17, 0);
+    appendRevisions(ring, 1, 8192, 40);
+
+    ring.truncateTo(10);
+    appendRevisions(ring, 11, 12, 40);
+
+    assertThat(ring.getLowerBoundRevision()).isEqualTo(10);
+    assertThat(ring.findInSpace(0, 10, (_, _, _) -> true).revision()).isEqualTo(12);
+    assertThat(ring.mayHaveHash(0, 12)).isFalse();
   }
 
   private static void appendRevisions(ChangeRing ring, long first, long last, int positionBytes) {
