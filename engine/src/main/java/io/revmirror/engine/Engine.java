@@ -39,6 +39,12 @@ public interface Engine extends AutoCloseable {
    */
   long[] applyBatches(List<ChangeBatch> batches);
 
+  /**
+   * Maintains a digest for each keyspace of the catalog from now on, which costs a search of their
+   * prefixes for each row change. It must precede the first batch.
+   */
+  void trackKeyspaces();
+
   /** Makes the applied state visible to new views, and reclaims memory in proportion. */
   void publish();
 

@@ -1,5 +1,7 @@
 package io.revmirror.engine;
 
+import java.util.OptionalLong;
+import io.revmirror.engine.model.Scope;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.KeyRange;
 import java.util.List;
@@ -19,8 +21,23 @@ public interface EngineView extends RowReader, AutoCloseable {
   /** Returns the incrementally maintained, order-independent hash of all rows and index entries. */
   long getDigest();
 
+  /**
+   * Returns the digest of a replica that holds only {@code scope}, with the indexes inside it. It
+   * is empty unless each keyspace is {@link #getTrackedKeyspaces tracked}, and has been in a
+   * snapshot that this engine has loaded or begun to write since.
+   */
+  OptionalLong findDigest(Scope scope);
+
+  /** Returns the keyspaces of the catalog, after {@link Engine#trackKeyspaces}. */
+  Scope getTrackedKeyspaces();
+
   /** Computes {@link #getDigest()} again by reading every row and index entry. */
-  long recomputeDigest();
+  default long recomputeDigest() {
+    return recomputeDigest(Scope.ALL);
+  }
+
+  /** Like {@link #recomputeDigest()}, for {@link #findDigest}. */
+  long recomputeDigest(Scope scope);
 
   IndexCatalog getCatalog();
 

@@ -1,5 +1,6 @@
 package io.revmirror.engine.batch;
 
+import org.jspecify.annotations.Nullable;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.revmirror.engine.codec.ByteReader;
@@ -46,6 +47,9 @@ public final class ChangeBatch {
   private final int commitsOffset;
   private final int metadataOffset;
   private final int metadataEnd;
+
+  /** The cache of {@link BatchSlicer}. */
+  volatile @Nullable BatchSlices cachedSlices;
 
   ChangeBatch(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);

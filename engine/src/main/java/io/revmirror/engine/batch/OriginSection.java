@@ -1,5 +1,6 @@
 package io.revmirror.engine.batch;
 
+import java.util.function.Function;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.model.CommitOrigin;
@@ -55,23 +56,31 @@ public final class OriginSection {
 
   /** Returns one element for each commit of {@code batch}. All are empty if it has no section. */
   public static List<Optional<CommitOrigin>> readOrigins(ChangeBatch batch) {
-    byte[] metadata = batch.getMetadata();
-    if (!Keys.hasPrefix(metadata, MARKER)) {
+    OptionalLong timeMillis = readTimeMillis(batch);
+    if (timeMillis.isEmpty()) {
       return Collections.nCopies(batch.getCommitCount(), Optional.empty());
     }
-    ByteReader reader = new ByteReader(metadata);
-    reader.skipBytes(MARKER.length);
-    Instant time = Instant.ofEpochMilli(reader.readLong());
-    List<Optional<CommitOrigin>> origins = new ArrayList<>();
-    Optional<CommitOrigin> origin = Optional.empty();
-    while (origins.size() < batch.getCommitCount()) {
-      byte[] author = reader.readBytes();
-      if (author.length > 0) {
-        origin = Optional.of(CommitAuthor.decodeOrigin(time, author));
+    Instant time = Instant.ofEpochMilli(timeMillis.getAsLong());
+    return decodeAuthors(batch, author -> Optional.of(CommitAuthor.decodeOrigin(time, author)));
+  }
+
+  /** Returns one author for each commit of {@code batch}, or none if it has no section. */
+  static List<CommitAuthor> readAuthors(ChangeBatch batch) {
+    return decodeAuthors(batch, CommitAuthor::new);
+  }
+
+  private static <T> List<T> decodeAuthors(ChangeBatch batch, Function<byte[], T> decoder) {
+    byte[] metadata = batch.getMetadata();
+    List<T> authors = new ArrayList<>();
+    if (Keys.hasPrefix(metadata, MARKER)) {
+      ByteReader reader = new ByteReader(metadata);
+      reader.skipBytes(MARKER.length + Long.BYTES);
+      while (authors.size() < batch.getCommitCount()) {
+        byte[] author = reader.readBytes();
+        authors.add(author.length > 0 || authors.isEmpty() ? decoder.apply(author) : authors.getLast());
       }
-      origins.add(origin);
     }
-    return origins;
+    return authors;
   }
 
   /** Returns the time of the commits of {@code batch}, if it has a section. */

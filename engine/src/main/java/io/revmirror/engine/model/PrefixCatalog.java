@@ -63,6 +63,11 @@ public record PrefixCatalog(List<PrefixEntry> entries) {
     return entries.stream().filter(entry -> entry.kind() == kind).toList();
   }
 
+  /** Returns the prefixes of the keyspaces. Each call sorts them. */
+  public Scope getKeyspaces() {
+    return Scope.of(listEntries(PrefixEntry.Kind.KEYSPACE).stream().map(PrefixEntry::prefix).toList());
+  }
+
   /** Returns the size that {@link #MAX_BYTES} limits. */
   public long countBytes() {
     return entries.stream()

@@ -111,6 +111,11 @@ public final class Scope {
     return containsKey(spec.keyPrefix());
   }
 
+  /** Returns whether each prefix of {@code other} equals one of this scope. */
+  public boolean hasPrefixes(Scope other) {
+    return equals(other) || Arrays.stream(other.prefixes).allMatch(prefix -> indexOf(prefix) != NOT_FOUND);
+  }
+
   /** Returns the index of the prefix that equals {@code prefix}, or {@link #NOT_FOUND}. */
   public int indexOf(byte[] prefix) {
     return Math.max(NOT_FOUND, Arrays.binarySearch(prefixes, prefix, Keys.ORDER));

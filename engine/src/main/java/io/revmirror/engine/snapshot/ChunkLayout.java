@@ -63,10 +63,10 @@ public final class ChunkLayout {
    * Returns the manifest of a snapshot that holds only {@code scope}, with the indexes inside it.
    * It describes nothing else: its history hash is masked, and it has no attachment.
    *
-   * @throws IllegalArgumentException unless the table {@link KeyspaceTable#hasKeyspaces has} them
+   * @throws IllegalArgumentException unless each of its prefixes is a keyspace of the manifest
    */
   public SnapshotManifest selectScope(Scope scope) {
-    if (table.isSelection() || !table.hasKeyspaces(scope)) {
+    if (table.isSelection() || !table.keyspaces().hasPrefixes(scope)) {
       throw new IllegalArgumentException("cannot select " + scope + " from the " + manifest);
     }
     List<KeyspaceTable.Section> sections = new ArrayList<>();

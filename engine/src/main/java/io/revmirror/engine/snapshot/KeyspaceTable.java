@@ -60,10 +60,4 @@ public record KeyspaceTable(
     writer.writeList(sections, Section::writeTo).writeBoolean(isSelection);
     writer.writeList(sourceIndexes, (index, output) -> output.writeVarInt(index));
   }
-
-  /** Returns whether each prefix of {@code scope} is a keyspace of this table. */
-  public boolean hasKeyspaces(Scope scope) {
-    return scope.getPrefixes().stream()
-        .allMatch(prefix -> keyspaces.indexOf(prefix) != Scope.NOT_FOUND);
-  }
 }

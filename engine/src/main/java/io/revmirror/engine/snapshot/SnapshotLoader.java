@@ -81,7 +81,7 @@ public final class SnapshotLoader implements AutoCloseable {
                   manifest.revision(),
                   manifest.historyHash(),
                   manifest.catalog(),
-                  manifest.digest()));
+                  manifest.digest(), manifest.keyspaceTable().keyspaces(), layout::getKeyspaceIndex));
     }
   }
 

@@ -1,5 +1,11 @@
 package io.revmirror.engine.snapshot;
 
+import static java.util.Objects.requireNonNull;
+import java.util.TreeSet;
+import java.util.NavigableSet;
+import java.util.ArrayList;
+import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.Scope;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.codec.Sha256;
@@ -23,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * Encodes a view as chunks and a manifest. Thread-safe: chunks are delimited one after another,
  * which is cheap, and can be encoded in parallel.
  *
- * <p>Chunk boundaries and bytes depend only on the rows and index entries, so replicas of one
+ * <p>Chunk boundaries and bytes depend only on the rows, index entries and keyspaces, so replicas of one
  * revision write identical chunks.
  */
 public final class SnapshotWriter implements AutoCloseable {
@@ -40,6 +46,11 @@ public final class SnapshotWriter implements AutoCloseable {
   private final Queue<Compressor> idleCompressors = new ConcurrentLinkedQueue<>();
   private final Map<Integer, ChunkDescriptor> descriptorsByIndex = new ConcurrentSkipListMap<>();
   private final Deque<Integer> remainingSpaces = new ArrayDeque<>(List.of(Keys.ROW_SPACE));
+  
+  /** The ranks at which a keyspace starts or ends, and so a chunk of rows. */
+  private final NavigableSet<Integer> keyspaceBounds = new TreeSet<>(List.of(Integer.MAX_VALUE));
+
+  private @Nullable KeyspaceTable keyspaceTable;
   private int nextRank;
   private int chunkCount;
 
@@ -69,14 +80,18 @@ public final class SnapshotWriter implements AutoCloseable {
 
   /** Delimits the next chunk, or returns null after the last. */
   public synchronized @Nullable PendingChunk nextChunk() {
+    if (keyspaceTable == null) {
+      keyspaceTable = exporterGuard.callGuarded(this::delimitKeyspaces);
+    }
     while (!remainingSpaces.isEmpty()) {
       int space = remainingSpaces.getFirst();
       int fromRank = nextRank;
+ int endRowRank = requireNonNull(keyspaceBounds.higher(fromRank));
       int entryCount =
           exporterGuard.callGuarded(
               () ->
                   exporter.delimitChunk(
-                      space, fromRank, targetChunkBytes, createYielder()::countEntry));
+                      space, fromRank, endRowRank, targetChunkBytes, createYielder()::countEntry));
       if (entryCount > 0) {
         nextRank += entryCount;
         return new PendingChunk(chunkCount++, space, fromRank, entryCount);
@@ -101,14 +116,26 @@ public final class SnapshotWriter implements AutoCloseable {
         view.getHistoryHash(),
         view.getDigest(),
         view.getCatalog(),
-        chunks,
-        attachment);
+        chunks, attachment, requireNonNull(keyspaceTable));
   }
 
   /** Frees the writer's memory as soon as no chunk is being encoded. */
   @Override
   public void close() {
     exporterGuard.close();
+  }
+
+  private KeyspaceTable delimitKeyspaces() {
+    Scope keyspaces = view.getCatalog().prefixes().getKeyspaces();
+    List<KeyspaceTable.Section> sections = new ArrayList<>();
+    for (byte[] prefix : keyspaces.getPrefixes()) {
+      int firstRank = (int) view.countRows(new KeyRange(new byte[0], prefix));
+      int rowCount = (int) view.countRows(KeyRange.ofPrefix(prefix));
+      long digest = exporter.computeKeyspaceDigest(prefix, firstRank, rowCount, () -> createYielder().yieldProcessor());
+      sections.add(new KeyspaceTable.Section(firstRank, rowCount, digest));
+      keyspaceBounds.addAll(List.of(firstRank, firstRank + rowCount));
+    }
+    return KeyspaceTable.ofSections(keyspaces, sections);
   }
 
   private ProcessorYielder createYielder() {

@@ -1,5 +1,7 @@
 package io.revmirror.engine.store;
 
+import static java.util.Objects.requireNonNull;
+import io.revmirror.engine.model.Scope;
 import io.revmirror.engine.memory.NativeMemory;
 import io.revmirror.engine.model.IndexCatalog;
 import java.util.Arrays;
@@ -11,6 +13,7 @@ import java.util.Arrays;
  * @param deletedRowRoot the tree of the rows absent at {@code revision} that the history may hold
  * @param indexIds the ids of the indexes that have a tree, in ascending order
  * @param indexRoots the tree of each element of {@code indexIds}
+ * @param indexDigests the share of each element of {@code indexIds} in {@code digest}
  */
 record EngineState(
     long epoch,
@@ -25,7 +28,21 @@ record EngineState(
     long deletedRowRoot,
     IndexCatalog catalog,
     int[] indexIds,
-    long[] indexRoots) {
+    long[] indexRoots, long[] indexDigests, KeyspaceDigests keyspaceDigests) {
+
+  /** Returns whether the index of the tree {@code indexId} lies inside {@code scope}. */
+  boolean isIndexInScope(int indexId, Scope scope) {
+    return scope.containsIndex(requireNonNull(catalog.findById(indexId)).spec());
+  }
+
+  /** Returns the share of the indexes inside {@code scope} in {@code digest}. */
+  long sumIndexDigests(Scope scope) {
+    long sum = 0;
+    for (int slot = 0; slot < indexIds.length; slot++) {
+      sum += isIndexInScope(indexIds[slot], scope) ? indexDigests[slot] : 0;
+    }
+    return sum;
+  }
 
   /** Returns the root of the index's tree, or NULL if it has none. */
   long findIndexRoot(int indexId) {

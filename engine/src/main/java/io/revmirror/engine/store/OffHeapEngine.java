@@ -85,7 +85,12 @@ public final class OffHeapEngine implements Engine {
   }
 
   @Override
-  public synchronized void publish() {
+  public synchronized void trackKeyspaces() {
+ writer.getKeyspaces().enableTracking();
+}
+
+@Override
+public synchronized void publish() {
     requireWritable();
     publishEpoch(false);
   }

@@ -1,5 +1,7 @@
 package io.revmirror.engine.store;
 
+import java.util.List;
+import io.revmirror.engine.model.Scope;
 import static io.revmirror.engine.memory.NativeMemory.NULL;
 
 import io.revmirror.engine.EngineView;
@@ -27,6 +29,9 @@ public final class StateExporter {
 
   private static final int MEMBER_OVERHEAD_BYTES = 8;
 
+/** Bounds how long a scan keeps its view from expiring. */
+private static final int ROWS_PER_ACCESS = 1024;
+
   private final AbstractView view;
   private final EngineState state;
 
@@ -43,14 +48,28 @@ public final class StateExporter {
   /**
    * Returns how many entries of {@code space}, from {@code fromRank} on, fill the target size.
    * {@code onEntry} runs for each.
-   */
-  public int delimitChunk(int space, int fromRank, int targetBytes, Runnable onEntry) {
+ *
+ * @param endRowRank the rank at which a chunk of rows ends at the latest
+ */
+  public int delimitChunk(int space, int fromRank, int endRowRank, int targetBytes, Runnable onEntry) {
     return view.runAccess(
         state,
         () ->
             space == Keys.ROW_SPACE
-                ? delimitRows(fromRank, targetBytes, onEntry)
+                ? delimitRows(fromRank, Math.min(endRowRank, state.rowCount()), targetBytes, onEntry)
                 : delimitMembers(state.findIndexRoot(space), fromRank, targetBytes, onEntry));
+  }
+
+  /**
+   * Returns the digest of a keyspace and of the indexes inside it. Unless the engine knows it, this
+   * reads the keyspace's rows, calls {@code onProgress} between runs of them, and tells the engine
+   * the result.
+   */
+  public long computeKeyspaceDigest(byte[] prefix, int fromRank, int rowCount, Runnable onProgress) {
+    KeyspaceDigests digests = state.keyspaceDigests();
+    long rowDigest = digests.findRowDigest(prefix).orElseGet(() -> computeRowDigest(fromRank, rowCount, onProgress));
+    digests.recordRowDigest(prefix, rowDigest);
+    return rowDigest + state.sumIndexDigests(Scope.of(List.of(prefix)));
   }
 
   /** Passes rows to {@code encoder}, which must neither block nor keep a slice. */
@@ -97,13 +116,23 @@ public final class StateExporter {
     return () -> NativeRegions.freeRegion(address, tableBytes);
   }
 
-  private int delimitRows(int fromRank, int targetBytes, Runnable onEntry) {
+  private long computeRowDigest(int fromRank, int rowCount, Runnable onProgress) {
+    long[] digest = {0};
+    for (int offset = 0; offset < rowCount; offset += ROWS_PER_ACCESS) {
+      exportRows(fromRank + offset, Math.min(ROWS_PER_ACCESS, rowCount - offset),
+        row -> digest[0] += Digests.computeRowTerm(Digests.hashKey(row), row));
+      onProgress.run();
+    }
+    return digest[0];
+  }
+
+  private int delimitRows(int fromRank, int endRank, int targetBytes, Runnable onEntry) {
     if (fromRank == 0) {
       NativeMemory.clearBytes(rankTable, getRankAddress(state.rowIdLimit()) - rankTable);
     }
     RowScanner scanner = openRowScanner(fromRank, Integer.MAX_VALUE);
     int rank = fromRank;
-    for (int totalBytes = 0; totalBytes < targetBytes && rank < state.rowCount(); rank++) {
+    for (int totalBytes = 0; totalBytes < targetBytes && rank < endRank; rank++) {
       long version = scanner.nextVersion();
       NativeMemory.putInt(getRankAddress(RowVersion.getRowId(version)), rank + 1);
       totalBytes += RowVersion.getDataBytes(version) + ROW_OVERHEAD_BYTES;

@@ -1,5 +1,7 @@
 package io.revmirror.engine.store;
 
+import java.util.function.IntUnaryOperator;
+import io.revmirror.engine.model.Scope;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.engine.memory.NativeMemory;
@@ -67,10 +69,12 @@ public final class StateImporter {
   /**
    * Returns the engine, once every chunk has been imported.
    *
+   * @param keyspaces those at whose bounds the chunks end
+   * @param keyspaceOfChunk maps the index of a chunk to an index in {@code keyspaces}, or to none
    * @throws MalformedDataException if the entries do not have {@code expectedDigest}
    */
   public Engine buildEngine(
-      long revision, long historyHash, IndexCatalog catalog, long expectedDigest) {
+      long revision, long historyHash, IndexCatalog catalog, long expectedDigest, Scope keyspaces, IntUnaryOperator keyspaceOfChunk) {
     mergeAllocators();
     memory.hashTable().finishLoad();
     var rows =
@@ -89,7 +93,8 @@ public final class StateImporter {
           "snapshot of revision %d has digest %016x, expected %016x"
               .formatted(revision, digest, expectedDigest));
     }
-    isEngineBuilt = true;
+    recordKeyspaceDigests(writer.getKeyspaces().captureDigests(), keyspaces, keyspaceOfChunk);
+isEngineBuilt = true;
     return new OffHeapEngine(memory, writer);
   }
 
@@ -109,6 +114,19 @@ public final class StateImporter {
 
   long getKeyHashAddress(int rowId) {
     return keyHashTable + (long) rowId * Long.BYTES;
+  }
+
+  private void recordKeyspaceDigests(KeyspaceDigests target, Scope keyspaces, IntUnaryOperator keyspaceOfChunk) {
+    long[] rowDigests = new long[keyspaces.getPrefixCount()];
+    chunksByIndex.forEach((chunkIndex, chunk) -> {
+      int keyspaceIndex = keyspaceOfChunk.applyAsInt(chunkIndex);
+      if (keyspaceIndex != Scope.NOT_FOUND) {
+        rowDigests[keyspaceIndex] += chunk.rowDigest();
+      }
+    });
+    for (int index = 0; index < rowDigests.length; index++) {
+      target.recordRowDigest(keyspaces.getPrefix(index), rowDigests[index]);
+    }
   }
 
   private void mergeAllocators() {

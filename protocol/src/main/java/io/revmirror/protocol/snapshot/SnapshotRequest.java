@@ -3,7 +3,7 @@ package io.revmirror.protocol.snapshot;
 import io.revmirror.protocol.Message;
 
 /**
- * A request that the snapshot service of a store node answers. It needs read access to all keys.
+ * A request that the snapshot service of a store node answers. 
  */
 public sealed interface SnapshotRequest extends Message
     permits ManifestRequest, AttachmentRequest, HoldRequest, ChunkRequest {}

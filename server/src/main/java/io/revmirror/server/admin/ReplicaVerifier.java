@@ -1,5 +1,7 @@
 package io.revmirror.server.admin;
 
+import java.util.OptionalLong;
+import io.revmirror.engine.model.Scope;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.disk.DiskTasks;
 import io.revmirror.protocol.ErrorCode;
@@ -59,6 +61,13 @@ final class ReplicaVerifier {
         problems.add(
             "the data has digest %016x, but the maintained digest is %016x"
                 .formatted(recomputedDigest, view.getDigest()));
+      }
+      for (byte[] prefix : view.getTrackedKeyspaces().getPrefixes()) {
+        Scope keyspace = Scope.of(List.of(prefix));
+        OptionalLong digest = view.findDigest(keyspace);
+        if (digest.isPresent() && digest.getAsLong() != view.recomputeDigest(keyspace)) {
+          problems.add("the data of keyspace " + keyspace + " differs from its maintained digest");
+        }
       }
       if (!divergentNodeIds.isEmpty()) {
         problems.add(StatusReporter.describeDivergence(divergentNodeIds));

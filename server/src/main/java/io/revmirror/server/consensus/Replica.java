@@ -1,5 +1,6 @@
 package io.revmirror.server.consensus;
 
+import io.revmirror.engine.model.Scope;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.batch.ChangeBatch;
@@ -165,9 +166,11 @@ public final class Replica {
   private void applyBatch(ChangeBatch batch, Consumer<ChangeBatch> onApplied) {
     // The client loops send a large batch while this one records its changes.
     BatchMark mark = state.apply(batch, () -> storage.getFeed().appendBatch(batch));
-    engineWriter.addEntry(batch);
-    onApplied.accept(batch);
-    if (mark != BatchMark.NONE) {
+    Scope oldKeyspaces = storage.getFeed().getKeyspaces();
+    storage.getFeed().setCatalog(state.getCatalog());
+    engineWriter.addEntry(batch); onApplied.accept(batch);
+    // The checkpoint computes the digest of a new keyspace, and gives it chunks of its own.
+    if (mark != BatchMark.NONE || !oldKeyspaces.hasPrefixes(storage.getFeed().getKeyspaces())) {
       writeCheckpoint(mark == BatchMark.COMPACTION);
     }
   }
@@ -221,7 +224,9 @@ public final class Replica {
     publishedIndex = appliedIndex;
     membershipIndex = appliedIndex;
     digestMonitor.restartAt(appliedIndex, engine.getWriterView().getDigest());
-    rowHistory.discardHistory(engine);
+    engine.trackKeyspaces();
+ storage.getFeed().setCatalog(engine.getWriterView().getCatalog());
+rowHistory.discardHistory(engine);
     ReplicatedState restored =
         new ReplicatedState(
             engine, checkpoint.stateAttachment(), context.config().commit().conflictWindowBytes());

@@ -1,5 +1,10 @@
 package io.revmirror.server.service;
 
+import io.revmirror.protocol.snapshot.AttachmentRequest;
+import io.revmirror.protocol.snapshot.ManifestRequest;
+import io.revmirror.protocol.snapshot.ChunkRequest;
+import io.revmirror.protocol.snapshot.HoldRequest;
+import io.revmirror.engine.model.Scope;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.KeyRange;
@@ -38,7 +43,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which requests an identity may send. A message that is not listed here is refused. Reads
- * on a view are checked by {@link ViewReader}, against the index definitions of that view.
+ * on a view are checked by {@link ViewReader}, against the index definitions of that view, and
+ * chunks by the snapshot service, against the keyspaces of their checkpoint.
  */
 final class AccessPolicy {
   private final Identity identity;
@@ -89,15 +95,12 @@ final class AccessPolicy {
       case CommitRequest commit -> checkCommit(commit);
       case OpenSession _, ResolveRequest _, TraceRequest _ -> checkRole(identity, Role.WRITER);
       case ViewRequest _, CloseView _, DelayProbe _, ClientPing _ -> null;
-      case Probe _,
-          MirrorProgress _,
-          Subscribe _,
-          StreamDemand _,
-          FetchRequest _,
-          MinRevisionReport _,
-          SnapshotRequest _,
-          StatusRequest _ ->
-          identity.canReadAll() ? null : createPrefixDenial(identity);
+      case MirrorProgress _, StreamDemand _, MinRevisionReport _, HoldRequest _, ChunkRequest _ -> null;
+      case Probe probe -> checkScope(probe.scope());
+      case Subscribe subscribe -> checkScope(subscribe.scope());
+      case FetchRequest fetch -> checkScope(fetch.scope());
+      case ManifestRequest manifest -> checkScope(manifest.scope());
+      case AttachmentRequest _, StatusRequest _ -> checkScope(Scope.ALL);
       case AdminRequest _ -> checkRole(identity, Role.ADMIN);
       case ForwardedPayload _ -> checkRole(identity, Role.NODE);
       default ->
@@ -107,7 +110,11 @@ final class AccessPolicy {
     };
   }
 
-  private @Nullable Failure checkCommit(CommitRequest commit) {
+  private @Nullable Failure checkScope(Scope scope) {
+ return identity.canReadScope(scope) ? null : createPrefixDenial(identity);
+}
+
+private @Nullable Failure checkCommit(CommitRequest commit) {
     if (identity.hasRole(Role.ADMIN)) {
       return null;
     }

@@ -1,5 +1,9 @@
 package io.revmirror.server.service;
 
+import java.util.OptionalLong;
+import io.revmirror.server.stream.KeyspaceChecks;
+import io.revmirror.engine.model.HistoryHashMask;
+import io.revmirror.engine.model.Scope;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.protocol.ErrorCode;
@@ -277,7 +281,7 @@ final class ClientConnection {
     raft.getReadBarrier()
         .waitUntilCurrent(
             () -> {
-              ProbeReply reply = createProbeReply();
+              Message reply = createProbeReply(probe.scope());
               connection.getEventLoop().execute(() -> sendProbeReply(reply, receiver));
             },
             receiver::accept);
@@ -298,20 +302,27 @@ final class ClientConnection {
    */
   private void sendRecentBatches(long requestId, FetchRequest fetch) {
     int maxBytes = connection.isWritable() ? FetchReply.MAX_BYTES : 0;
-    List<ChangeBatch> batches = store.getFeed().listRecentBatches(fetch.revision(), maxBytes);
+    List<ChangeBatch> batches = store.getFeed().listRecentBatches(fetch.revision(), maxBytes, fetch.scope());
     connection.send(requestId, new FetchReply(findHistoryRefusal() == null ? batches : List.of()));
   }
 
-  private ProbeReply createProbeReply() {
+  private Message createProbeReply(Scope scope) {
     try (EngineView view = raft.getEngine().openView()) {
-      return new ProbeReply(view.getRevision(), view.getHistoryHash(), view.getDigest());
+      OptionalLong digest = view.findDigest(scope);
+      if (digest.isEmpty()) {
+        return KeyspaceChecks.explainMissingDigest(scope, view.getTrackedKeyspaces());
+      }
+      long historyHash = view.getHistoryHash();
+      return new ProbeReply(view.getRevision(), scope.isAll() ? historyHash : HistoryHashMask.maskHash(historyHash), digest.getAsLong());
     }
   }
 
   /** A fresh read may be waiting, so the batches that satisfy the probe go out with the reply. */
-  private void sendProbeReply(ProbeReply reply, Consumer<Message> receiver) {
+  private void sendProbeReply(Message reply, Consumer<Message> receiver) {
     applyRevocations(); // The reply confirms the list that precedes it.
-    addStreamDemand(new StreamDemand(reply.revision(), 0));
+    if (reply instanceof ProbeReply state) {
+ addStreamDemand(new StreamDemand(state.revision(), 0));
+}
     receiver.accept(reply);
   }
 
@@ -325,6 +336,9 @@ final class ClientConnection {
   private void startStream(long requestId, Subscribe subscribe) {
     closeSubscription();
     Failure refusal = findHistoryRefusal();
+    if (refusal == null && !subscribe.scope().isAll() && createProbeReply(subscribe.scope()) instanceof Failure failure) {
+      refusal = failure; // This node could not confirm what it streams.
+    }
     if (refusal == null) {
       subscription = store.getFeed().subscribe(connection, requestId, subscribe, rowGate::isOpen);
       subscription.setDeliveryListener(

@@ -34,7 +34,7 @@ public final class BackupImport {
               source.digest(),
               source.catalog(),
               source.chunks(),
-              attachment));
+              attachment, source.keyspaceTable()));
     }
   }
 }

@@ -1,5 +1,7 @@
 package io.revmirror.server.snapshot;
 
+import io.revmirror.protocol.WireVersion;
+import io.revmirror.engine.model.Scope;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.revmirror.engine.Engine;
@@ -90,7 +92,7 @@ public final class SnapshotService {
   }
 
   /**
-   * Answers {@code request}. The caller has checked that the sender may read all keys.
+   * Answers {@code request}. The caller has checked that the sender may read the scope of a manifest.
    *
    * @param accessCheck returns a refusal or null. It runs again before a chunk is sent.
    */
@@ -171,6 +173,16 @@ public final class SnapshotService {
               + " and log index "
               + logIndex);
     }
+    Scope scope = request.scope();
+    if (!scope.isAll()) {
+      if (checkpoint == null || !manifest.keyspaceTable().keyspaces().hasPrefixes(scope)) {
+        return new Failure(ErrorCode.SNAPSHOT_UNAVAILABLE,
+            "the snapshot of revision " + manifest.revision() + " lacks a keyspace of " + scope);
+      }
+      manifest = checkpoint.layout().selectScope(scope);
+    } else if (!connection.getWireVersion().isAtLeast(WireVersion.V0_6_0)) {
+      manifest = manifest.withoutKeyspaceTable();
+    }
     holds.renewHold(manifest.revision());
     return createManifestReply(isForNode ? manifest : manifest.withAttachment(new byte[0]));
   }
@@ -238,6 +250,12 @@ public final class SnapshotService {
                   + request.chunkIndex()
                   + " of revision "
                   + request.snapshotRevision()));
+      return null;
+    }
+    Identity identity = queued.connection().getIdentity();
+    if (!identity.canReadAll() && !identity.canReadScope(checkpoint.layout().getChunkScope(request.chunkIndex()))) {
+      queued.sendReply(new Failure(ErrorCode.PERMISSION_DENIED,
+          "chunk %d is outside the key prefixes %s of '%s'".formatted(request.chunkIndex(), identity.keyPrefixes(), identity.name())));
       return null;
     }
     if (isLeader && !request.allowLeader()) {

@@ -166,7 +166,12 @@ public final class ReplicatedState {
     return unrecordedDeletions.listDeletions();
   }
 
-  public Engine getEngine() {
+  /** Returns the catalog after the last applied batch. */
+ public IndexCatalog getCatalog() {
+ return catalog;
+}
+
+public Engine getEngine() {
     return engine;
   }
 

@@ -23,6 +23,18 @@ public interface BatchSubscriber {
   /** Delivers a batch with commits. The first may begin before the requested revision. */
   void onBatch(ChangeBatch batch);
 
+  /** Returns the last revision that the receiver knows of. It lags if batches are filtered out. */
+  default long getSentRevision(long deliveredRevision) {
+    return deliveredRevision;
+  }
+
+  /**
+   * Ends a run of {@link #onBatch} calls, possibly of none.
+   *
+   * @param needsRevision whether the receiver must learn of batches that were filtered out
+   */
+  default void endDelivery(boolean needsRevision) {}
+
   /** Ends the subscription, with {@code COMPACTED} if the next batch is no longer retained. */
   void onFailure(Failure failure);
 }

@@ -1,5 +1,10 @@
 package io.revmirror.server.stream;
 
+import io.revmirror.protocol.security.Identity;
+import io.revmirror.engine.model.IndexCatalog;
+import io.revmirror.engine.batch.ScopedChain;
+import io.revmirror.engine.batch.BatchSlicer;
+import io.revmirror.engine.model.Scope;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeCursor;
@@ -44,7 +49,8 @@ public final class ChangeFeed implements History {
   private final RecentBatches recentBatches;
   private final ExtentCache extents;
   private final List<SubscriberGroup> groups = new CopyOnWriteArrayList<>();
-  private final Map<Long, Subscription> subscriptionsBySession = new ConcurrentHashMap<>();
+  private final SessionSubscriptions sessions = new SessionSubscriptions();
+ private volatile BatchSlicer slicer = BatchSlicer.EMPTY;
   private volatile Head head = new Head(Engine.INITIAL_REVISION, 0);
   private volatile long storedRevision;
   private volatile long compactedRevision;
@@ -89,9 +95,21 @@ public final class ChangeFeed implements History {
     if (batch.hasCommits()) {
       recentBatches.addBatch(batch);
       head = new Head(batch.getRevision(), batch.getHistoryHash());
-      notifyCommitOwners(batch);
+      sessions.notifySubscriptions(batch);
       groups.forEach(group -> group.onBatch(batch));
     }
+  }
+
+  /** Takes the catalog at {@link #getRevision}, before the next batch is appended. */
+  public void setCatalog(IndexCatalog catalog) {
+    BatchSlicer updated = slicer.withCatalog(catalog);
+    if (!updated.equals(slicer)) {
+      slicer = updated;
+    }
+  }
+
+  public Scope getKeyspaces() {
+    return slicer.getKeyspaces();
   }
 
   /** Records that the log no longer holds the history up to {@code revision}. */
@@ -131,12 +149,11 @@ public final class ChangeFeed implements History {
   public Subscription subscribe(
       Connection connection, long requestId, Subscribe request, BooleanSupplier isAuthorized) {
     SubscriberGroup group = getGroup(connection.getEventLoop());
-    Subscription subscription =
-        new Subscription(
-            this,
-            group,
-            request.revision(),
-            new ConnectionSubscriber(connection, request, group.getCompressor(), isAuthorized));
+    BatchSubscriber subscriber = request.scope().isAll()
+        ? new ConnectionSubscriber(connection, request, group.getCompressor(), isAuthorized)
+        : new ScopedSubscriber(connection, request, group.getCompressor(), isAuthorized, () -> slicer);
+    Identity identity = connection.getIdentity();
+    Subscription subscription = new Subscription(this, group, request.revision(), subscriber, identity.canReadAll() ? null : identity.name());
     Failure failure = checkRequest(request);
     connection.send(requestId, failure != null ? failure : new Subscribed());
     if (failure != null) {
@@ -154,7 +171,7 @@ public final class ChangeFeed implements History {
    */
   public Subscription watch(EventLoop loop, long afterRevision, BatchSubscriber subscriber) {
     SubscriberGroup group = getGroup(loop);
-    Subscription subscription = new Subscription(this, group, afterRevision, subscriber);
+    Subscription subscription = new Subscription(this, group, afterRevision, subscriber, null);
     group.addSubscription(subscription);
     group.scheduleDelivery();
     return subscription;
@@ -190,6 +207,22 @@ public final class ChangeFeed implements History {
     return batches;
   }
 
+  /** Like {@link #listRecentBatches(long, int)}, as scoped batches unless the scope is all keys. */
+  public List<ChangeBatch> listRecentBatches(long afterRevision, int maxBytes, Scope scope) {
+    List<ChangeBatch> batches = listRecentBatches(afterRevision, maxBytes);
+    if (scope.isAll()) {
+      return batches;
+    }
+    BatchSlicer current = slicer;
+    List<ChangeBatch> scopedBatches = new ArrayList<>();
+    if (current.getKeyspaces().hasPrefixes(scope)) {
+      ScopedChain chain = new ScopedChain(scope, afterRevision, scopedBatches::add);
+      batches.forEach(batch -> chain.addBatch(batch, current));
+      chain.advanceOutput();
+    }
+    return scopedBatches;
+  }
+
   long getNanoTime() {
     return nanoClock.getAsLong();
   }
@@ -202,16 +235,11 @@ public final class ChangeFeed implements History {
     return count;
   }
 
-  /** Exempts the commits of {@code sessionId} from coalescing for {@code subscription}. */
-  void addSession(long sessionId, Subscription subscription) {
-    subscriptionsBySession.put(sessionId, subscription);
-  }
+  SessionSubscriptions getSessions() {
+ return sessions;
+}
 
-  void removeSession(long sessionId, Subscription subscription) {
-    subscriptionsBySession.remove(sessionId, subscription);
-  }
-
-  void renewHold(long revision) {
+void renewHold(long revision) {
     holds.renewHold(revision);
   }
 
@@ -253,16 +281,6 @@ public final class ChangeFeed implements History {
             + getOldestRevision());
   }
 
-  private void notifyCommitOwners(ChangeBatch batch) {
-    ChangeCursor cursor = batch.openCursor();
-    while (cursor.nextCommit()) {
-      Subscription owner = subscriptionsBySession.get(cursor.getTransactionId().sessionId());
-      if (owner != null) {
-        owner.onOwnCommit(cursor.getRevision());
-      }
-    }
-  }
-
   private @Nullable Failure checkRequest(Subscribe request) {
     long revision = request.revision();
     if (!request.isReplica()) {
@@ -277,9 +295,7 @@ public final class ChangeFeed implements History {
       return createCompactedFailure(revision);
     }
     Head current = head;
-    boolean isMismatch =
-        revision == current.revision() && request.historyHash() != current.historyHash();
-    return isMismatch ? ConnectionSubscriber.createMismatchFailure(revision) : null;
+    return new HistoryCheck(request).checkHead(current.revision(), current.historyHash());
   }
 
   private synchronized SubscriberGroup getGroup(EventLoop loop) {

@@ -16,10 +16,7 @@ final class ConnectionSubscriber implements BatchSubscriber {
   private final Connection connection;
   private final @Nullable FrameCompressor compressor;
   private final BooleanSupplier isAuthorized;
-  private final boolean isReplica;
-
-  private long revision;
-  private long historyHash;
+  private final HistoryCheck historyCheck;
   private boolean hasFailed;
 
   /** Holds the batches that are being delivered, and is sent once the last has been checked. */
@@ -34,15 +31,7 @@ final class ConnectionSubscriber implements BatchSubscriber {
     this.isAuthorized = isAuthorized;
     this.connection = connection;
     this.compressor = request.mode() == Subscribe.Mode.COMPRESSED_REPLICA ? compressor : null;
-    this.isReplica = request.isReplica();
-    this.revision = request.revision();
-    this.historyHash = request.historyHash();
-  }
-
-  static Failure createMismatchFailure(long revision) {
-    return new Failure(
-        ErrorCode.HISTORY_MISMATCH,
-        "the subscriber's history differs from the store's at revision " + revision);
+    historyCheck = new HistoryCheck(request);
   }
 
   /** A prepared frame is already in memory, and cannot be sent in part. */
@@ -67,21 +56,14 @@ final class ConnectionSubscriber implements BatchSubscriber {
 
   @Override
   public void onBatch(ChangeBatch batch) {
-    boolean isMismatch =
-        isReplica
-            ? batch.getBaseRevision() != revision || batch.getBaseHistoryHash() != historyHash
-            : batch.skipsRevisions() && batch.getBaseRevision() != revision;
-    if (isMismatch) {
-      onFailure(createMismatchFailure(revision));
-      return;
-    }
-    revision = batch.getRevision();
-    historyHash = batch.getHistoryHash();
-    if (preparedFrame == null) {
+    Failure mismatch = historyCheck.checkBatch(batch);
+ if (mismatch != null) {
+ onFailure(mismatch);
+} else if (preparedFrame == null) {
       connection.send(
           Connection.PUSH_REQUEST_ID,
           compressor == null ? new BatchFrame(batch) : compressor.getFrame(batch));
-    } else if (revision == preparedFrame.batches().getLast().getRevision()) {
+    } else if (batch.getRevision() == preparedFrame.batches().getLast().getRevision()) {
       connection.send(Connection.PUSH_REQUEST_ID, preparedFrame);
       preparedFrame = null;
     }

@@ -26,9 +26,13 @@ final class FrameCompressor {
   }
 
   Message getFrame(ChangeBatch batch) {
-    int batchBytes = batch.getBytes().length;
-    if ((long) batchBytes * subscriberCount.getAsInt() < MIN_COMPRESSED_TOTAL_BYTES
-        || !CompressedBatchFrame.canHold(List.of(batch))) {
+    return (long) batch.getBytes().length * subscriberCount.getAsInt() < MIN_COMPRESSED_TOTAL_BYTES
+        ? new BatchFrame(batch) : getCompressedFrame(batch);
+  }
+
+  /** Returns a raw frame only if {@code batch} is too large for a compressed one. */
+  Message getCompressedFrame(ChangeBatch batch) {
+    if (!CompressedBatchFrame.canHold(List.of(batch))) {
       return new BatchFrame(batch);
     }
     Message frame = framesByBatch.get(batch);
@@ -38,7 +42,7 @@ final class FrameCompressor {
       }
       frame = CompressedBatchFrame.compressBatches(List.of(batch));
       framesByBatch.put(batch, frame);
-      cachedBytes += batchBytes;
+      cachedBytes += batch.getBytes().length;
     }
     return frame;
   }

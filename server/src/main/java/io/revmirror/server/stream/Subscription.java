@@ -1,5 +1,6 @@
 package io.revmirror.server.stream;
 
+import io.revmirror.engine.batch.ChangeCursor;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.revmirror.engine.batch.ChangeBatch;
@@ -37,6 +38,10 @@ public final class Subscription {
   private final ChangeFeed feed;
   private final SubscriberGroup group;
   private final BatchSubscriber subscriber;
+
+  /** The subscriber's identity, unless it may learn when other identities commit. */
+  private final @Nullable String requiredAuthor;
+
   private final Queue<ChangeBatch> batchesFromLog = new ArrayDeque<>();
 
   /** The extent that is awaited, or pinned for {@link #batchesFromLog}. */
@@ -58,8 +63,9 @@ public final class Subscription {
   private boolean closed;
 
   Subscription(
-      ChangeFeed feed, SubscriberGroup group, long afterRevision, BatchSubscriber subscriber) {
-    this.feed = feed;
+      ChangeFeed feed, SubscriberGroup group, long afterRevision, BatchSubscriber subscriber, @Nullable String requiredAuthor) {
+ this.requiredAuthor = requiredAuthor;
+ this.feed = feed;
     this.group = group;
     this.revision = afterRevision;
     this.subscriber = subscriber;
@@ -70,7 +76,9 @@ public final class Subscription {
   public void resume() {
     group.getLoop().checkThread();
     long feedRevision = feed.getRevision();
-    int deliveredBytes = 0;
+    long initialSentRevision = getSentRevision();
+ boolean hasLogBatches = !batchesFromLog.isEmpty();
+int deliveredBytes = 0;
     while (revision < feedRevision && !closed && !isSuspended && subscriber.isWritable()) {
       if (batchesFromLog.isEmpty()) {
         releaseExtent();
@@ -78,7 +86,7 @@ public final class Subscription {
       if (deliveredBytes >= MAX_BYTES_PER_TASK) {
         isSuspended = true;
         group.getLoop().execute(this::endSuspension);
-        return;
+ break;
       }
       ChangeBatch batch =
           batchesFromLog.isEmpty() ? feed.findRecentBatch(revision) : batchesFromLog.remove();
@@ -90,12 +98,12 @@ public final class Subscription {
         subscriber.onBatch(batch);
       }
     }
-    if (!isSuspended) {
-      releaseExtent();
-    }
-    if (deliveredBytes > 0) {
+    // A subscriber that catches up from the log must see progress, or it leaves this node.
+    subscriber.endDelivery(!closed && (hasLogBatches || getSentRevision() < Math.max(awaitedRevision, ownRevision)));
+    if (!isSuspended) { releaseExtent(); }
+    if (getSentRevision() > initialSentRevision) {
       deliveryNanos = feed.getNanoTime();
-      deliveryListener.accept(revision);
+      deliveryListener.accept(getSentRevision());
     }
     if (revision >= feedRevision) {
       minLagRevisions = Long.MAX_VALUE;
@@ -111,8 +119,8 @@ public final class Subscription {
   public void addDemand(StreamDemand demand) {
     group.getLoop().checkThread();
     if (demand.sessionId() != 0 && !closed) {
-      feed.removeSession(awaitedSessionId, this);
-      feed.addSession(demand.sessionId(), this);
+      feed.getSessions().removeSubscription(awaitedSessionId, this);
+ feed.getSessions().addSubscription(demand.sessionId(), this);
       awaitedSessionId = demand.sessionId();
     }
     if (demand.revision() != awaitedRevision) {
@@ -122,21 +130,24 @@ public final class Subscription {
     }
     if (demand.revision() > feed.getRevision()) {
       group.awaitRevision(demand.revision());
-    } else if (demand.revision() > revision) {
+    } else if (demand.revision() > getSentRevision()) {
       resume();
     }
   }
 
   /** Arranges, on the core loop, for a commit of the subscriber's session to be delivered now. */
-  void onOwnCommit(long commitRevision) {
-    ownRevision = commitRevision;
-    group.scheduleDelivery();
+  void onSessionCommit(ChangeCursor commit) {
+    if (requiredAuthor == null
+        || commit.getOrigin().filter(origin -> origin.identity().equals(requiredAuthor)).isPresent()) {
+      ownRevision = commit.getRevision();
+      group.scheduleDelivery();
+    }
   }
 
   /** Resumes if the subscriber lacks {@code urgentRevision}, or an available one that it awaits. */
   void resumeIfAwaited(long urgentRevision) {
-    if (revision < Math.max(urgentRevision, ownRevision)
-        || findDemandAfter(revision) <= feed.getRevision()) {
+    long sentRevision = getSentRevision();
+ if (revision < urgentRevision || sentRevision < ownRevision || findDemandAfter(sentRevision) <= feed.getRevision()) {
       resume();
     }
   }
@@ -166,10 +177,14 @@ public final class Subscription {
     closed = true;
     releaseExtent();
     group.removeSubscription(this);
-    feed.removeSession(awaitedSessionId, this);
+    feed.getSessions().removeSubscription(awaitedSessionId, this);
   }
 
-  private void readFromLog() {
+  private long getSentRevision() {
+ return subscriber.getSentRevision(revision);
+}
+
+private void readFromLog() {
     if (revision < feed.getStoredRevision()) {
       endWithFailure(feed.createCompactedFailure(revision));
       return;
