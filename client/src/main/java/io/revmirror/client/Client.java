@@ -4,6 +4,7 @@ import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.TransactionId;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -178,6 +179,36 @@ public interface Client extends AutoCloseable {
   default CommitResult<@Nullable Void> createIndex(IndexSpec spec) {
     return IndexCreator.createIndex(this, spec);
   }
+
+  /**
+   * Declares a key prefix that partial mirrors can hold, and returns while the nodes prepare it;
+   * see {@link #waitForKeyspace}. Creating one that exists changes nothing and needs no admin role.
+   *
+   * @throws RejectedException with {@code INVALID_KEY} if {@code prefix} overlaps another keyspace
+   */
+  CommitResult<@Nullable Void> createKeyspace(TransactionOptions options, String prefix);
+
+  default CommitResult<@Nullable Void> createKeyspace(String prefix) {
+    return createKeyspace(TransactionOptions.DEFAULT, prefix);
+  }
+
+  /** Drops a keyspace. Its rows stay, and its partial mirrors refuse reads within 2 s. */
+  CommitResult<@Nullable Void> dropKeyspace(TransactionOptions options, String prefix);
+
+  default CommitResult<@Nullable Void> dropKeyspace(String prefix) {
+    return dropKeyspace(TransactionOptions.DEFAULT, prefix);
+  }
+
+  /** Asks the nodes for the keyspaces that this identity may read, in order of their prefixes. */
+  ReadResult<List<Keyspace>> listKeyspaces();
+
+  /**
+   * Waits until mirrors can load a keyspace, which takes as long as a checkpoint.
+   *
+   * @throws RejectedException with {@code KEYSPACE_NOT_FOUND}
+   * @throws UnavailableException after {@code timeout} or an interrupt
+   */
+  Keyspace waitForKeyspace(String prefix, Duration timeout);
 
   /** Drops an index. Transactions that have read it conflict. */
   default CommitResult<@Nullable Void> dropIndex(String indexName) {

@@ -1,10 +1,10 @@
 package io.revmirror.engine;
 
-import java.util.OptionalLong;
-import io.revmirror.engine.model.Scope;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.Scope;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**

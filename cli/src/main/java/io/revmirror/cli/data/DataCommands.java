@@ -15,6 +15,7 @@ public final class DataCommands {
         TransactionCommand.class,
         ResolveCommand.class,
         WaitPropagationCommand.class,
-        IndexCommand.class);
+        IndexCommand.class,
+        KeyspaceCommand.class);
   }
 }

@@ -11,17 +11,20 @@ import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.revmirror.engine.disk.DiskTasks;
+import io.revmirror.engine.model.Keys;
 import io.revmirror.protocol.admin.MirrorStatus;
 import io.revmirror.protocol.admin.NodeRole;
 import io.revmirror.protocol.admin.NodeStatus;
 import io.revmirror.protocol.admin.UpgradeState;
 import io.revmirror.protocol.cluster.QuotaStatus;
+import io.revmirror.protocol.read.KeyspacesReply;
 import io.revmirror.server.StoreNode;
 import io.revmirror.server.service.StoreService;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +49,14 @@ final class NodeMetrics implements AutoCloseable {
   private final MultiGauge indexProgress =
       registerMultiGauge(
           "index.build.ratio", "Fraction of the covered rows that an index build has passed");
+  private final MultiGauge keyspaceRows = registerMultiGauge("keyspace.rows", "Rows of a keyspace");
+  private final MultiGauge keyspaceReady =
+      registerMultiGauge("keyspace.ready", "1 if this node serves a keyspace to partial mirrors");
+  private final MultiGauge keyspaceSubscribers =
+      registerMultiGauge(
+          "keyspace.subscribers",
+          "Partial mirrors and watchers that stream a keyspace from this node");
+  private volatile Supplier<List<KeyspacesReply.Entry>> keyspaceSupplier = List::of;
   private volatile @Nullable NodeStatus latestStatus;
 
   NodeMetrics(StoreNode node) {
@@ -71,6 +82,13 @@ final class NodeMetrics implements AutoCloseable {
 
   synchronized void updateStatus(NodeStatus status) {
     latestStatus = status;
+    List<KeyspacesReply.Entry> keyspaces = keyspaceSupplier.get();
+    setKeyspaceRows(keyspaceRows, keyspaces, KeyspacesReply.Entry::rowCount);
+    setKeyspaceRows(
+        keyspaceReady,
+        keyspaces,
+        keyspace -> keyspace.progressPercent() == KeyspacesReply.READY_PERCENT ? 1 : 0);
+    setKeyspaceRows(keyspaceSubscribers, keyspaces, KeyspacesReply.Entry::subscriberCount);
     setRows(
         followerLag,
         status.followers(),
@@ -212,6 +230,7 @@ final class NodeMetrics implements AutoCloseable {
   }
 
   private void bindService(StoreService service) {
+    keyspaceSupplier = service::listKeyspaces;
     CommitMetrics commitMetrics = new CommitMetrics(registry);
     service.setCommitObserver(commitMetrics, commitMetrics::getRecentLatency);
     Gauge.builder(PREFIX + "connections", service::getConnectionCount)
@@ -241,6 +260,19 @@ final class NodeMetrics implements AutoCloseable {
         mirror.address().host(),
         "id",
         String.valueOf(mirror.id()));
+  }
+
+  private static void setKeyspaceRows(
+      MultiGauge gauge,
+      List<KeyspacesReply.Entry> keyspaces,
+      ToLongFunction<KeyspacesReply.Entry> valueGetter) {
+    setRows(
+        gauge,
+        keyspaces,
+        keyspace ->
+            MultiGauge.Row.of(
+                Tags.of("keyspace", Keys.toDisplayString(keyspace.prefix())),
+                valueGetter.applyAsLong(keyspace)));
   }
 
   private static <T> void setRows(

@@ -1,6 +1,5 @@
 package io.revmirror.engine.batch;
 
-import org.jspecify.annotations.Nullable;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.revmirror.engine.codec.ByteReader;
@@ -8,6 +7,7 @@ import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.codec.MalformedDataException;
 import java.util.Arrays;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Immutable, encoded commits with consecutive revisions. The same bytes are the log entry, the

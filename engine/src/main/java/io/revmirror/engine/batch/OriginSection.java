@@ -1,6 +1,5 @@
 package io.revmirror.engine.batch;
 
-import java.util.function.Function;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.model.CommitOrigin;
@@ -12,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,7 +77,8 @@ public final class OriginSection {
       reader.skipBytes(MARKER.length + Long.BYTES);
       while (authors.size() < batch.getCommitCount()) {
         byte[] author = reader.readBytes();
-        authors.add(author.length > 0 || authors.isEmpty() ? decoder.apply(author) : authors.getLast());
+        authors.add(
+            author.length > 0 || authors.isEmpty() ? decoder.apply(author) : authors.getLast());
       }
     }
     return authors;

@@ -54,7 +54,8 @@ public final class ScopedChain {
   }
 
   private void emitAdvance(long revision, long historyHash) {
-    emitBatch(ScopedBatches.createAdvance(outputRevision, outputHistoryHash, revision, historyHash));
+    emitBatch(
+        ScopedBatches.createAdvance(outputRevision, outputHistoryHash, revision, historyHash));
   }
 
   private void emitBatch(ChangeBatch batch) {

@@ -65,7 +65,8 @@ public record PrefixCatalog(List<PrefixEntry> entries) {
 
   /** Returns the prefixes of the keyspaces. Each call sorts them. */
   public Scope getKeyspaces() {
-    return Scope.of(listEntries(PrefixEntry.Kind.KEYSPACE).stream().map(PrefixEntry::prefix).toList());
+    return Scope.of(
+        listEntries(PrefixEntry.Kind.KEYSPACE).stream().map(PrefixEntry::prefix).toList());
   }
 
   /** Returns the size that {@link #MAX_BYTES} limits. */

@@ -30,6 +30,10 @@ public record PrefixEntry(Kind kind, byte[] prefix, Status status, byte[] payloa
     DROPPED
   }
 
+  public static PrefixEntry ofKeyspace(byte[] prefix) {
+    return new PrefixEntry(Kind.KEYSPACE, prefix, Status.READY, new byte[0]);
+  }
+
   /** Returns the change that removes the entry of {@code kind} and {@code prefix}. */
   public static PrefixEntry ofDropped(Kind kind, byte[] prefix) {
     return new PrefixEntry(kind, prefix, Status.DROPPED, new byte[0]);

@@ -113,7 +113,8 @@ public final class Scope {
 
   /** Returns whether each prefix of {@code other} equals one of this scope. */
   public boolean hasPrefixes(Scope other) {
-    return equals(other) || Arrays.stream(other.prefixes).allMatch(prefix -> indexOf(prefix) != NOT_FOUND);
+    return equals(other)
+        || Arrays.stream(other.prefixes).allMatch(prefix -> indexOf(prefix) != NOT_FOUND);
   }
 
   /** Returns the index of the prefix that equals {@code prefix}, or {@link #NOT_FOUND}. */

@@ -81,7 +81,9 @@ public final class SnapshotLoader implements AutoCloseable {
                   manifest.revision(),
                   manifest.historyHash(),
                   manifest.catalog(),
-                  manifest.digest(), manifest.keyspaceTable().keyspaces(), layout::getKeyspaceIndex));
+                  manifest.digest(),
+                  manifest.keyspaceTable().keyspaces(),
+                  layout::getKeyspaceIndex));
     }
   }
 

@@ -1,24 +1,25 @@
 package io.revmirror.engine.snapshot;
 
 import static java.util.Objects.requireNonNull;
-import java.util.TreeSet;
-import java.util.NavigableSet;
-import java.util.ArrayList;
-import io.revmirror.engine.model.KeyRange;
-import io.revmirror.engine.model.Scope;
+
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.codec.Sha256;
 import io.revmirror.engine.memory.ResourceGuard;
 import io.revmirror.engine.model.IndexTrees;
+import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.model.Scope;
 import io.revmirror.engine.snapshot.ChunkCodec.Compressor;
 import io.revmirror.engine.store.StateExporter;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Queue;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -29,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * Encodes a view as chunks and a manifest. Thread-safe: chunks are delimited one after another,
  * which is cheap, and can be encoded in parallel.
  *
- * <p>Chunk boundaries and bytes depend only on the rows, index entries and keyspaces, so replicas of one
- * revision write identical chunks.
+ * <p>Chunk boundaries and bytes depend only on the rows, index entries and keyspaces, so replicas
+ * of one revision write identical chunks.
  */
 public final class SnapshotWriter implements AutoCloseable {
   private static final int TARGET_CHUNK_BYTES = 1 << 20;
@@ -46,7 +47,7 @@ public final class SnapshotWriter implements AutoCloseable {
   private final Queue<Compressor> idleCompressors = new ConcurrentLinkedQueue<>();
   private final Map<Integer, ChunkDescriptor> descriptorsByIndex = new ConcurrentSkipListMap<>();
   private final Deque<Integer> remainingSpaces = new ArrayDeque<>(List.of(Keys.ROW_SPACE));
-  
+
   /** The ranks at which a keyspace starts or ends, and so a chunk of rows. */
   private final NavigableSet<Integer> keyspaceBounds = new TreeSet<>(List.of(Integer.MAX_VALUE));
 
@@ -86,7 +87,7 @@ public final class SnapshotWriter implements AutoCloseable {
     while (!remainingSpaces.isEmpty()) {
       int space = remainingSpaces.getFirst();
       int fromRank = nextRank;
- int endRowRank = requireNonNull(keyspaceBounds.higher(fromRank));
+      int endRowRank = requireNonNull(keyspaceBounds.higher(fromRank));
       int entryCount =
           exporterGuard.callGuarded(
               () ->
@@ -100,6 +101,13 @@ public final class SnapshotWriter implements AutoCloseable {
       nextRank = 0;
     }
     return null;
+  }
+
+  /** Returns the share of the rows that have been delimited, from 0 to 99. */
+  public synchronized int estimateProgressPercent() {
+    boolean hasRemainingRows =
+        remainingSpaces.contains(Keys.ROW_SPACE) && nextRank < view.getRowCount();
+    return hasRemainingRows ? (int) (99L * nextRank / view.getRowCount()) : 99;
   }
 
   /** Returns the manifest and closes this writer. Every chunk must have been encoded. */
@@ -116,7 +124,9 @@ public final class SnapshotWriter implements AutoCloseable {
         view.getHistoryHash(),
         view.getDigest(),
         view.getCatalog(),
-        chunks, attachment, requireNonNull(keyspaceTable));
+        chunks,
+        attachment,
+        requireNonNull(keyspaceTable));
   }
 
   /** Frees the writer's memory as soon as no chunk is being encoded. */
@@ -131,7 +141,9 @@ public final class SnapshotWriter implements AutoCloseable {
     for (byte[] prefix : keyspaces.getPrefixes()) {
       int firstRank = (int) view.countRows(new KeyRange(new byte[0], prefix));
       int rowCount = (int) view.countRows(KeyRange.ofPrefix(prefix));
-      long digest = exporter.computeKeyspaceDigest(prefix, firstRank, rowCount, () -> createYielder().yieldProcessor());
+      long digest =
+          exporter.computeKeyspaceDigest(
+              prefix, firstRank, rowCount, () -> createYielder().yieldProcessor());
       sections.add(new KeyspaceTable.Section(firstRank, rowCount, digest));
       keyspaceBounds.addAll(List.of(firstRank, firstRank + rowCount));
     }

@@ -1,9 +1,10 @@
 package io.revmirror.engine.store;
 
 import static java.util.Objects.requireNonNull;
-import io.revmirror.engine.model.Scope;
+
 import io.revmirror.engine.memory.NativeMemory;
 import io.revmirror.engine.model.IndexCatalog;
+import io.revmirror.engine.model.Scope;
 import java.util.Arrays;
 
 /**
@@ -28,7 +29,9 @@ record EngineState(
     long deletedRowRoot,
     IndexCatalog catalog,
     int[] indexIds,
-    long[] indexRoots, long[] indexDigests, KeyspaceDigests keyspaceDigests) {
+    long[] indexRoots,
+    long[] indexDigests,
+    KeyspaceDigests keyspaceDigests) {
 
   /** Returns whether the index of the tree {@code indexId} lies inside {@code scope}. */
   boolean isIndexInScope(int indexId, Scope scope) {

@@ -86,11 +86,11 @@ public final class OffHeapEngine implements Engine {
 
   @Override
   public synchronized void trackKeyspaces() {
- writer.getKeyspaces().enableTracking();
-}
+    writer.getKeyspaces().enableTracking();
+  }
 
-@Override
-public synchronized void publish() {
+  @Override
+  public synchronized void publish() {
     requireWritable();
     publishEpoch(false);
   }

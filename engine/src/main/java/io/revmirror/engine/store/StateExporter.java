@@ -1,18 +1,18 @@
 package io.revmirror.engine.store;
 
-import java.util.List;
-import io.revmirror.engine.model.Scope;
 import static io.revmirror.engine.memory.NativeMemory.NULL;
 
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.memory.NativeMemory;
 import io.revmirror.engine.memory.NativeRegions;
 import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.model.Scope;
 import io.revmirror.engine.row.RowBuffer;
 import io.revmirror.engine.row.RowSlice;
 import io.revmirror.engine.row.RowVersion;
 import io.revmirror.engine.tree.TreeCursor;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 
@@ -29,8 +29,8 @@ public final class StateExporter {
 
   private static final int MEMBER_OVERHEAD_BYTES = 8;
 
-/** Bounds how long a scan keeps its view from expiring. */
-private static final int ROWS_PER_ACCESS = 1024;
+  /** Bounds how long a scan keeps its view from expiring. */
+  private static final int ROWS_PER_ACCESS = 1024;
 
   private final AbstractView view;
   private final EngineState state;
@@ -48,15 +48,17 @@ private static final int ROWS_PER_ACCESS = 1024;
   /**
    * Returns how many entries of {@code space}, from {@code fromRank} on, fill the target size.
    * {@code onEntry} runs for each.
- *
- * @param endRowRank the rank at which a chunk of rows ends at the latest
- */
-  public int delimitChunk(int space, int fromRank, int endRowRank, int targetBytes, Runnable onEntry) {
+   *
+   * @param endRowRank the rank at which a chunk of rows ends at the latest
+   */
+  public int delimitChunk(
+      int space, int fromRank, int endRowRank, int targetBytes, Runnable onEntry) {
     return view.runAccess(
         state,
         () ->
             space == Keys.ROW_SPACE
-                ? delimitRows(fromRank, Math.min(endRowRank, state.rowCount()), targetBytes, onEntry)
+                ? delimitRows(
+                    fromRank, Math.min(endRowRank, state.rowCount()), targetBytes, onEntry)
                 : delimitMembers(state.findIndexRoot(space), fromRank, targetBytes, onEntry));
   }
 
@@ -65,9 +67,13 @@ private static final int ROWS_PER_ACCESS = 1024;
    * reads the keyspace's rows, calls {@code onProgress} between runs of them, and tells the engine
    * the result.
    */
-  public long computeKeyspaceDigest(byte[] prefix, int fromRank, int rowCount, Runnable onProgress) {
+  public long computeKeyspaceDigest(
+      byte[] prefix, int fromRank, int rowCount, Runnable onProgress) {
     KeyspaceDigests digests = state.keyspaceDigests();
-    long rowDigest = digests.findRowDigest(prefix).orElseGet(() -> computeRowDigest(fromRank, rowCount, onProgress));
+    long rowDigest =
+        digests
+            .findRowDigest(prefix)
+            .orElseGet(() -> computeRowDigest(fromRank, rowCount, onProgress));
     digests.recordRowDigest(prefix, rowDigest);
     return rowDigest + state.sumIndexDigests(Scope.of(List.of(prefix)));
   }
@@ -119,8 +125,10 @@ private static final int ROWS_PER_ACCESS = 1024;
   private long computeRowDigest(int fromRank, int rowCount, Runnable onProgress) {
     long[] digest = {0};
     for (int offset = 0; offset < rowCount; offset += ROWS_PER_ACCESS) {
-      exportRows(fromRank + offset, Math.min(ROWS_PER_ACCESS, rowCount - offset),
-        row -> digest[0] += Digests.computeRowTerm(Digests.hashKey(row), row));
+      exportRows(
+          fromRank + offset,
+          Math.min(ROWS_PER_ACCESS, rowCount - offset),
+          row -> digest[0] += Digests.computeRowTerm(Digests.hashKey(row), row));
       onProgress.run();
     }
     return digest[0];

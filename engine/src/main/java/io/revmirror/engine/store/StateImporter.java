@@ -1,13 +1,12 @@
 package io.revmirror.engine.store;
 
-import java.util.function.IntUnaryOperator;
-import io.revmirror.engine.model.Scope;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.engine.memory.NativeMemory;
 import io.revmirror.engine.memory.NativeRegions;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.model.Scope;
 import io.revmirror.engine.store.ChunkImporter.ImportedChunk;
 import io.revmirror.engine.tree.TreeCursor;
 import io.revmirror.engine.tree.TreeLoader;
@@ -18,6 +17,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Builds an engine from sorted chunks that arrive in any order, on any number of threads.
@@ -74,7 +74,12 @@ public final class StateImporter {
    * @throws MalformedDataException if the entries do not have {@code expectedDigest}
    */
   public Engine buildEngine(
-      long revision, long historyHash, IndexCatalog catalog, long expectedDigest, Scope keyspaces, IntUnaryOperator keyspaceOfChunk) {
+      long revision,
+      long historyHash,
+      IndexCatalog catalog,
+      long expectedDigest,
+      Scope keyspaces,
+      IntUnaryOperator keyspaceOfChunk) {
     mergeAllocators();
     memory.hashTable().finishLoad();
     var rows =
@@ -94,7 +99,7 @@ public final class StateImporter {
               .formatted(revision, digest, expectedDigest));
     }
     recordKeyspaceDigests(writer.getKeyspaces().captureDigests(), keyspaces, keyspaceOfChunk);
-isEngineBuilt = true;
+    isEngineBuilt = true;
     return new OffHeapEngine(memory, writer);
   }
 
@@ -116,14 +121,16 @@ isEngineBuilt = true;
     return keyHashTable + (long) rowId * Long.BYTES;
   }
 
-  private void recordKeyspaceDigests(KeyspaceDigests target, Scope keyspaces, IntUnaryOperator keyspaceOfChunk) {
+  private void recordKeyspaceDigests(
+      KeyspaceDigests target, Scope keyspaces, IntUnaryOperator keyspaceOfChunk) {
     long[] rowDigests = new long[keyspaces.getPrefixCount()];
-    chunksByIndex.forEach((chunkIndex, chunk) -> {
-      int keyspaceIndex = keyspaceOfChunk.applyAsInt(chunkIndex);
-      if (keyspaceIndex != Scope.NOT_FOUND) {
-        rowDigests[keyspaceIndex] += chunk.rowDigest();
-      }
-    });
+    chunksByIndex.forEach(
+        (chunkIndex, chunk) -> {
+          int keyspaceIndex = keyspaceOfChunk.applyAsInt(chunkIndex);
+          if (keyspaceIndex != Scope.NOT_FOUND) {
+            rowDigests[keyspaceIndex] += chunk.rowDigest();
+          }
+        });
     for (int index = 0; index < rowDigests.length; index++) {
       target.recordRowDigest(keyspaces.getPrefix(index), rowDigests[index]);
     }

@@ -59,6 +59,8 @@ import io.revmirror.protocol.read.CountRequest;
 import io.revmirror.protocol.read.DelayProbe;
 import io.revmirror.protocol.read.GetReply;
 import io.revmirror.protocol.read.GetRequest;
+import io.revmirror.protocol.read.KeyspacesReply;
+import io.revmirror.protocol.read.KeyspacesRequest;
 import io.revmirror.protocol.read.MultiGetReply;
 import io.revmirror.protocol.read.MultiGetRequest;
 import io.revmirror.protocol.read.PrefixCatalogReply;
@@ -139,6 +141,8 @@ final class MessageRegistry {
           new MessageType<>(74, ClusterHistory.class, ClusterHistory::readFrom),
           new MessageType<>(78, PrefixCatalogRequest.class, PrefixCatalogRequest::readFrom),
           new MessageType<>(79, PrefixCatalogReply.class, PrefixCatalogReply::readFrom),
+          new MessageType<>(72, KeyspacesRequest.class, _ -> new KeyspacesRequest()),
+          new MessageType<>(73, KeyspacesReply.class, KeyspacesReply::readFrom),
           // 80 to 99: the change stream.
           new MessageType<>(80, Subscribe.class, Subscribe::readFrom),
           new MessageType<>(81, Subscribed.class, reader -> new Subscribed()),

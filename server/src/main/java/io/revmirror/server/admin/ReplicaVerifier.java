@@ -1,9 +1,8 @@
 package io.revmirror.server.admin;
 
-import java.util.OptionalLong;
-import io.revmirror.engine.model.Scope;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.disk.DiskTasks;
+import io.revmirror.engine.model.Scope;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
@@ -13,6 +12,7 @@ import io.revmirror.server.consensus.RaftDriver;
 import io.revmirror.server.index.IndexVerifier;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 

@@ -1,10 +1,10 @@
 package io.revmirror.server.consensus;
 
-import io.revmirror.engine.model.Scope;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.disk.DiskTasks;
+import io.revmirror.engine.model.Scope;
 import io.revmirror.protocol.runtime.WorkerPool;
 import io.revmirror.raft.RaftNode;
 import io.revmirror.raft.model.EntryType;
@@ -168,7 +168,8 @@ public final class Replica {
     BatchMark mark = state.apply(batch, () -> storage.getFeed().appendBatch(batch));
     Scope oldKeyspaces = storage.getFeed().getKeyspaces();
     storage.getFeed().setCatalog(state.getCatalog());
-    engineWriter.addEntry(batch); onApplied.accept(batch);
+    engineWriter.addEntry(batch);
+    onApplied.accept(batch);
     // The checkpoint computes the digest of a new keyspace, and gives it chunks of its own.
     if (mark != BatchMark.NONE || !oldKeyspaces.hasPrefixes(storage.getFeed().getKeyspaces())) {
       writeCheckpoint(mark == BatchMark.COMPACTION);
@@ -225,8 +226,8 @@ public final class Replica {
     membershipIndex = appliedIndex;
     digestMonitor.restartAt(appliedIndex, engine.getWriterView().getDigest());
     engine.trackKeyspaces();
- storage.getFeed().setCatalog(engine.getWriterView().getCatalog());
-rowHistory.discardHistory(engine);
+    storage.getFeed().setCatalog(engine.getWriterView().getCatalog());
+    rowHistory.discardHistory(engine);
     ReplicatedState restored =
         new ReplicatedState(
             engine, checkpoint.stateAttachment(), context.config().commit().conflictWindowBytes());

@@ -1,14 +1,10 @@
 package io.revmirror.server.service;
 
-import io.revmirror.protocol.snapshot.AttachmentRequest;
-import io.revmirror.protocol.snapshot.ManifestRequest;
-import io.revmirror.protocol.snapshot.ChunkRequest;
-import io.revmirror.protocol.snapshot.HoldRequest;
-import io.revmirror.engine.model.Scope;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.model.Scope;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
@@ -27,12 +23,16 @@ import io.revmirror.protocol.propagation.MinRevisionReport;
 import io.revmirror.protocol.propagation.PropagationRequest;
 import io.revmirror.protocol.read.CloseView;
 import io.revmirror.protocol.read.DelayProbe;
+import io.revmirror.protocol.read.KeyspacesRequest;
 import io.revmirror.protocol.read.Probe;
 import io.revmirror.protocol.read.ViewRequest;
 import io.revmirror.protocol.security.Identity;
 import io.revmirror.protocol.security.Role;
+import io.revmirror.protocol.snapshot.AttachmentRequest;
+import io.revmirror.protocol.snapshot.ChunkRequest;
 import io.revmirror.protocol.snapshot.ClientPing;
-import io.revmirror.protocol.snapshot.SnapshotRequest;
+import io.revmirror.protocol.snapshot.HoldRequest;
+import io.revmirror.protocol.snapshot.ManifestRequest;
 import io.revmirror.protocol.stream.FetchRequest;
 import io.revmirror.protocol.stream.StreamDemand;
 import io.revmirror.protocol.stream.Subscribe;
@@ -95,7 +95,9 @@ final class AccessPolicy {
       case CommitRequest commit -> checkCommit(commit);
       case OpenSession _, ResolveRequest _, TraceRequest _ -> checkRole(identity, Role.WRITER);
       case ViewRequest _, CloseView _, DelayProbe _, ClientPing _ -> null;
-      case MirrorProgress _, StreamDemand _, MinRevisionReport _, HoldRequest _, ChunkRequest _ -> null;
+      case MirrorProgress _, StreamDemand _, MinRevisionReport _, HoldRequest _, ChunkRequest _ ->
+          null;
+      case KeyspacesRequest _ -> null;
       case Probe probe -> checkScope(probe.scope());
       case Subscribe subscribe -> checkScope(subscribe.scope());
       case FetchRequest fetch -> checkScope(fetch.scope());
@@ -111,10 +113,10 @@ final class AccessPolicy {
   }
 
   private @Nullable Failure checkScope(Scope scope) {
- return identity.canReadScope(scope) ? null : createPrefixDenial(identity);
-}
+    return identity.canReadScope(scope) ? null : createPrefixDenial(identity);
+  }
 
-private @Nullable Failure checkCommit(CommitRequest commit) {
+  private @Nullable Failure checkCommit(CommitRequest commit) {
     if (identity.hasRole(Role.ADMIN)) {
       return null;
     }

@@ -1,11 +1,10 @@
 package io.revmirror.server.service;
 
-import java.util.OptionalLong;
-import io.revmirror.server.stream.KeyspaceChecks;
+import io.revmirror.engine.EngineView;
+import io.revmirror.engine.ViewExpiredException;
+import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.model.HistoryHashMask;
 import io.revmirror.engine.model.Scope;
-import io.revmirror.engine.EngineView;
-import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
@@ -24,6 +23,7 @@ import io.revmirror.protocol.propagation.MinRevisionReport;
 import io.revmirror.protocol.propagation.PropagationRequest;
 import io.revmirror.protocol.read.CloseView;
 import io.revmirror.protocol.read.DelayProbe;
+import io.revmirror.protocol.read.KeyspacesRequest;
 import io.revmirror.protocol.read.Probe;
 import io.revmirror.protocol.read.ProbeReply;
 import io.revmirror.protocol.read.ViewRequest;
@@ -40,11 +40,14 @@ import io.revmirror.protocol.transfer.QueueMonitor;
 import io.revmirror.server.admin.AdminService;
 import io.revmirror.server.admin.RequestFence;
 import io.revmirror.server.commit.Requester;
+import io.revmirror.server.consensus.FailureReplies;
 import io.revmirror.server.consensus.RaftHandle;
+import io.revmirror.server.stream.KeyspaceChecks;
 import io.revmirror.server.stream.Subscription;
 import io.revmirror.server.trace.ConnectionTimeline;
 import io.revmirror.server.validation.RequestSizes;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -134,6 +137,8 @@ final class ClientConnection {
       case MinRevisionReport report -> probes.recordReport(report);
       case Probe probe -> answerProbe(probe, inFlight.beginRequest(requestId, 0));
       case DelayProbe _ -> answerDelayProbe(inFlight.beginRequest(requestId, 0));
+      case KeyspacesRequest _ ->
+          listKeyspaces(inFlight.beginRequest(requestId, AdminService.REQUEST_COST_BYTES));
       case ViewRequest read ->
           views.handleRequest(
               read, inFlight.beginRequest(requestId, ViewReader.estimateBytes(read)));
@@ -287,6 +292,20 @@ final class ClientConnection {
             receiver::accept);
   }
 
+  private void listKeyspaces(Consumer<Message> receiver) {
+    Runnable reply =
+        () -> {
+          try {
+            receiver.accept(KeyspaceReporter.describeKeyspaces(raft, connection.getIdentity()));
+          } catch (ViewExpiredException e) {
+            receiver.accept(FailureReplies.fromException(e));
+          }
+        };
+    raft.getReadBarrier()
+        .waitUntilCurrent(
+            () -> store.getReadExecutor(requester.clientId()).execute(reply), receiver::accept);
+  }
+
   private void answerDelayProbe(Consumer<Message> receiver) {
     getClientMonitor().addTarget(connection);
     raft.getReadBarrier()
@@ -302,7 +321,8 @@ final class ClientConnection {
    */
   private void sendRecentBatches(long requestId, FetchRequest fetch) {
     int maxBytes = connection.isWritable() ? FetchReply.MAX_BYTES : 0;
-    List<ChangeBatch> batches = store.getFeed().listRecentBatches(fetch.revision(), maxBytes, fetch.scope());
+    List<ChangeBatch> batches =
+        store.getFeed().listRecentBatches(fetch.revision(), maxBytes, fetch.scope());
     connection.send(requestId, new FetchReply(findHistoryRefusal() == null ? batches : List.of()));
   }
 
@@ -313,7 +333,10 @@ final class ClientConnection {
         return KeyspaceChecks.explainMissingDigest(scope, view.getTrackedKeyspaces());
       }
       long historyHash = view.getHistoryHash();
-      return new ProbeReply(view.getRevision(), scope.isAll() ? historyHash : HistoryHashMask.maskHash(historyHash), digest.getAsLong());
+      return new ProbeReply(
+          view.getRevision(),
+          scope.isAll() ? historyHash : HistoryHashMask.maskHash(historyHash),
+          digest.getAsLong());
     }
   }
 
@@ -321,8 +344,8 @@ final class ClientConnection {
   private void sendProbeReply(Message reply, Consumer<Message> receiver) {
     applyRevocations(); // The reply confirms the list that precedes it.
     if (reply instanceof ProbeReply state) {
- addStreamDemand(new StreamDemand(state.revision(), 0));
-}
+      addStreamDemand(new StreamDemand(state.revision(), 0));
+    }
     receiver.accept(reply);
   }
 
@@ -336,7 +359,9 @@ final class ClientConnection {
   private void startStream(long requestId, Subscribe subscribe) {
     closeSubscription();
     Failure refusal = findHistoryRefusal();
-    if (refusal == null && !subscribe.scope().isAll() && createProbeReply(subscribe.scope()) instanceof Failure failure) {
+    if (refusal == null
+        && !subscribe.scope().isAll()
+        && createProbeReply(subscribe.scope()) instanceof Failure failure) {
       refusal = failure; // This node could not confirm what it streams.
     }
     if (refusal == null) {

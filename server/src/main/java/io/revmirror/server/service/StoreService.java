@@ -10,6 +10,7 @@ import io.revmirror.protocol.admin.NodeStatus;
 import io.revmirror.protocol.cluster.RevokedIdentities;
 import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.commit.Committed;
+import io.revmirror.protocol.read.KeyspacesReply;
 import io.revmirror.protocol.read.SkippedRange;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.protocol.security.Identity;
@@ -310,6 +311,11 @@ public final class StoreService {
 
   void recordCommit(Message reply, long startNanos) {
     commitObserver.onCommitAnswered(reply, raft.getContext().getNanoTime() - startNanos);
+  }
+
+  /** Thread-safe. */
+  public List<KeyspacesReply.Entry> listKeyspaces() {
+    return KeyspaceReporter.describeKeyspaces(getRaft(), Identity.LOOPBACK).keyspaces();
   }
 
   IndexCatalog getCatalog() {

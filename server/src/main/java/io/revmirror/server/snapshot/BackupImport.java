@@ -34,7 +34,8 @@ public final class BackupImport {
               source.digest(),
               source.catalog(),
               source.chunks(),
-              attachment, source.keyspaceTable()));
+              attachment,
+              source.keyspaceTable()));
     }
   }
 }

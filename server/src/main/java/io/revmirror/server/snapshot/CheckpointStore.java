@@ -43,6 +43,7 @@ public final class CheckpointStore implements Closeable {
 
   private final List<Checkpoint> damagedCheckpoints = new ArrayList<>();
   private long lastFileNumber;
+  private volatile int writePercent;
   private CompletableFuture<Void> pendingDeletions = CompletableFuture.allOf();
 
   public CheckpointStore(DataDirectory directory) {
@@ -146,6 +147,15 @@ public final class CheckpointStore implements Closeable {
     for (Checkpoint checkpoint : all) {
       checkpoint.file().close();
     }
+  }
+
+  /** Returns the progress of the running write of a {@link CheckpointWriter}, or 0. */
+  int getWritePercent() {
+    return writePercent;
+  }
+
+  void setWritePercent(int percent) {
+    writePercent = percent;
   }
 
   UUID getClusterId() {

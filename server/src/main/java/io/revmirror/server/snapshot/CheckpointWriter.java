@@ -207,6 +207,7 @@ public final class CheckpointWriter {
       Request request, SnapshotWriter source, ChunkAppender appender, NewCheckpoint file)
       throws IOException {
     int chunkBytes = appender.appendNextChunk(source);
+    store.setWritePercent(source.estimateProgressPercent());
     if (chunkBytes == 0) {
       file.commit(source.finish(store.getClusterId(), request.attachment().get().encode()));
       file.close();
@@ -223,6 +224,7 @@ public final class CheckpointWriter {
 
   private void finishRequest(Request request, @Nullable Throwable error) {
     request.view().close();
+    store.setWritePercent(0);
     activeRequest = null;
     isFlushing = false;
     int previousFailureCount = failureCount;

@@ -1,17 +1,17 @@
 package io.revmirror.server.snapshot;
 
-import io.revmirror.protocol.WireVersion;
-import io.revmirror.engine.model.Scope;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.disk.DiskTasks;
 import io.revmirror.engine.model.IndexCatalog;
+import io.revmirror.engine.model.Scope;
 import io.revmirror.engine.snapshot.SnapshotManifest;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.EventLoop;
@@ -92,7 +92,8 @@ public final class SnapshotService {
   }
 
   /**
-   * Answers {@code request}. The caller has checked that the sender may read the scope of a manifest.
+   * Answers {@code request}. The caller has checked that the sender may read the scope of a
+   * manifest.
    *
    * @param accessCheck returns a refusal or null. It runs again before a chunk is sent.
    */
@@ -144,6 +145,17 @@ public final class SnapshotService {
     return clientMonitor;
   }
 
+  /** Returns the keyspaces of the snapshot that new downloads get. */
+  public Scope getServedKeyspaces() {
+    Checkpoint checkpoint = store.findNewest();
+    return checkpoint == null ? Scope.NONE : checkpoint.getManifest().keyspaceTable().keyspaces();
+  }
+
+  /** Returns the progress of the checkpoint that is being written, from 0 to 99. */
+  public int estimateCheckpointPercent() {
+    return store.getWritePercent();
+  }
+
   public void setLeader(boolean isLeader) {
     this.isLeader = isLeader;
   }
@@ -176,7 +188,8 @@ public final class SnapshotService {
     Scope scope = request.scope();
     if (!scope.isAll()) {
       if (checkpoint == null || !manifest.keyspaceTable().keyspaces().hasPrefixes(scope)) {
-        return new Failure(ErrorCode.SNAPSHOT_UNAVAILABLE,
+        return new Failure(
+            ErrorCode.SNAPSHOT_UNAVAILABLE,
             "the snapshot of revision " + manifest.revision() + " lacks a keyspace of " + scope);
       }
       manifest = checkpoint.layout().selectScope(scope);
@@ -253,9 +266,13 @@ public final class SnapshotService {
       return null;
     }
     Identity identity = queued.connection().getIdentity();
-    if (!identity.canReadAll() && !identity.canReadScope(checkpoint.layout().getChunkScope(request.chunkIndex()))) {
-      queued.sendReply(new Failure(ErrorCode.PERMISSION_DENIED,
-          "chunk %d is outside the key prefixes %s of '%s'".formatted(request.chunkIndex(), identity.keyPrefixes(), identity.name())));
+    if (!identity.canReadAll()
+        && !identity.canReadScope(checkpoint.layout().getChunkScope(request.chunkIndex()))) {
+      queued.sendReply(
+          new Failure(
+              ErrorCode.PERMISSION_DENIED,
+              "chunk %d is outside the key prefixes %s of '%s'"
+                  .formatted(request.chunkIndex(), identity.keyPrefixes(), identity.name())));
       return null;
     }
     if (isLeader && !request.allowLeader()) {

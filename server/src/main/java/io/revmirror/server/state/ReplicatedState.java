@@ -167,11 +167,11 @@ public final class ReplicatedState {
   }
 
   /** Returns the catalog after the last applied batch. */
- public IndexCatalog getCatalog() {
- return catalog;
-}
+  public IndexCatalog getCatalog() {
+    return catalog;
+  }
 
-public Engine getEngine() {
+  public Engine getEngine() {
     return engine;
   }
 

@@ -1,6 +1,7 @@
 package io.revmirror.server.stream;
 
 import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.model.Scope;
 import io.revmirror.protocol.Failure;
 import java.util.List;
 
@@ -22,6 +23,10 @@ public interface BatchSubscriber {
 
   /** Delivers a batch with commits. The first may begin before the requested revision. */
   void onBatch(ChangeBatch batch);
+
+  default Scope getScope() {
+    return Scope.ALL;
+  }
 
   /** Returns the last revision that the receiver knows of. It lags if batches are filtered out. */
   default long getSentRevision(long deliveredRevision) {

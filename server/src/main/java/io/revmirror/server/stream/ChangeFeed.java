@@ -1,17 +1,16 @@
 package io.revmirror.server.stream;
 
-import io.revmirror.protocol.security.Identity;
-import io.revmirror.engine.model.IndexCatalog;
-import io.revmirror.engine.batch.ScopedChain;
-import io.revmirror.engine.batch.BatchSlicer;
-import io.revmirror.engine.model.Scope;
 import io.revmirror.engine.Engine;
+import io.revmirror.engine.batch.BatchSlicer;
 import io.revmirror.engine.batch.ChangeBatch;
-import io.revmirror.engine.batch.ChangeCursor;
+import io.revmirror.engine.batch.ScopedChain;
+import io.revmirror.engine.model.IndexCatalog;
+import io.revmirror.engine.model.Scope;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.protocol.security.Identity;
 import io.revmirror.protocol.stream.Subscribe;
 import io.revmirror.protocol.stream.Subscribed;
 import io.revmirror.protocol.transfer.BandwidthBudget;
@@ -19,9 +18,7 @@ import io.revmirror.server.log.DurableLog;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -50,7 +47,7 @@ public final class ChangeFeed implements History {
   private final ExtentCache extents;
   private final List<SubscriberGroup> groups = new CopyOnWriteArrayList<>();
   private final SessionSubscriptions sessions = new SessionSubscriptions();
- private volatile BatchSlicer slicer = BatchSlicer.EMPTY;
+  private volatile BatchSlicer slicer = BatchSlicer.EMPTY;
   private volatile Head head = new Head(Engine.INITIAL_REVISION, 0);
   private volatile long storedRevision;
   private volatile long compactedRevision;
@@ -149,11 +146,19 @@ public final class ChangeFeed implements History {
   public Subscription subscribe(
       Connection connection, long requestId, Subscribe request, BooleanSupplier isAuthorized) {
     SubscriberGroup group = getGroup(connection.getEventLoop());
-    BatchSubscriber subscriber = request.scope().isAll()
-        ? new ConnectionSubscriber(connection, request, group.getCompressor(), isAuthorized)
-        : new ScopedSubscriber(connection, request, group.getCompressor(), isAuthorized, () -> slicer);
+    BatchSubscriber subscriber =
+        request.scope().isAll()
+            ? new ConnectionSubscriber(connection, request, group.getCompressor(), isAuthorized)
+            : new ScopedSubscriber(
+                connection, request, group.getCompressor(), isAuthorized, () -> slicer);
     Identity identity = connection.getIdentity();
-    Subscription subscription = new Subscription(this, group, request.revision(), subscriber, identity.canReadAll() ? null : identity.name());
+    Subscription subscription =
+        new Subscription(
+            this,
+            group,
+            request.revision(),
+            subscriber,
+            identity.canReadAll() ? null : identity.name());
     Failure failure = checkRequest(request);
     connection.send(requestId, failure != null ? failure : new Subscribed());
     if (failure != null) {
@@ -223,6 +228,18 @@ public final class ChangeFeed implements History {
     return scopedBatches;
   }
 
+  /** Returns the number of subscriptions that name each prefix of {@code keyspaces}. */
+  public int[] countSubscribers(Scope keyspaces) {
+    int[] counts = new int[keyspaces.getPrefixCount()];
+    groups.stream()
+        .flatMap(group -> group.listScopes().stream())
+        .flatMap(scope -> scope.getPrefixes().stream())
+        .mapToInt(keyspaces::indexOf)
+        .filter(index -> index != Scope.NOT_FOUND)
+        .forEach(index -> counts[index]++);
+    return counts;
+  }
+
   long getNanoTime() {
     return nanoClock.getAsLong();
   }
@@ -236,10 +253,10 @@ public final class ChangeFeed implements History {
   }
 
   SessionSubscriptions getSessions() {
- return sessions;
-}
+    return sessions;
+  }
 
-void renewHold(long revision) {
+  void renewHold(long revision) {
     holds.renewHold(revision);
   }
 

@@ -1,7 +1,6 @@
 package io.revmirror.server.stream;
 
 import io.revmirror.engine.batch.ChangeBatch;
-import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.stream.BatchFrame;
@@ -57,9 +56,9 @@ final class ConnectionSubscriber implements BatchSubscriber {
   @Override
   public void onBatch(ChangeBatch batch) {
     Failure mismatch = historyCheck.checkBatch(batch);
- if (mismatch != null) {
- onFailure(mismatch);
-} else if (preparedFrame == null) {
+    if (mismatch != null) {
+      onFailure(mismatch);
+    } else if (preparedFrame == null) {
       connection.send(
           Connection.PUSH_REQUEST_ID,
           compressor == null ? new BatchFrame(batch) : compressor.getFrame(batch));

@@ -27,7 +27,8 @@ final class FrameCompressor {
 
   Message getFrame(ChangeBatch batch) {
     return (long) batch.getBytes().length * subscriberCount.getAsInt() < MIN_COMPRESSED_TOTAL_BYTES
-        ? new BatchFrame(batch) : getCompressedFrame(batch);
+        ? new BatchFrame(batch)
+        : getCompressedFrame(batch);
   }
 
   /** Returns a raw frame only if {@code batch} is too large for a compressed one. */

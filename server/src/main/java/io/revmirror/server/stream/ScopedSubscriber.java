@@ -53,6 +53,11 @@ final class ScopedSubscriber implements BatchSubscriber {
   }
 
   @Override
+  public Scope getScope() {
+    return scope;
+  }
+
+  @Override
   public boolean isWritable() {
     return !hasFailed && isAuthorized.getAsBoolean() && connection.isWritable();
   }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.model.Scope;
 import io.revmirror.protocol.runtime.EventLoop;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -48,6 +49,11 @@ final class SubscriberGroup {
 
   FrameCompressor getCompressor() {
     return compressor;
+  }
+
+  /** Thread-safe. */
+  List<Scope> listScopes() {
+    return subscriptions.stream().map(Subscription::getScope).toList();
   }
 
   int getSubscriptionCount() {

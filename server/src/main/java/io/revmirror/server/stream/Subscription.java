@@ -1,10 +1,11 @@
 package io.revmirror.server.stream;
 
-import io.revmirror.engine.batch.ChangeCursor;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.batch.ChangeCursor;
 import io.revmirror.engine.disk.DiskTasks;
+import io.revmirror.engine.model.Scope;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.stream.StreamDemand;
@@ -63,9 +64,13 @@ public final class Subscription {
   private boolean closed;
 
   Subscription(
-      ChangeFeed feed, SubscriberGroup group, long afterRevision, BatchSubscriber subscriber, @Nullable String requiredAuthor) {
- this.requiredAuthor = requiredAuthor;
- this.feed = feed;
+      ChangeFeed feed,
+      SubscriberGroup group,
+      long afterRevision,
+      BatchSubscriber subscriber,
+      @Nullable String requiredAuthor) {
+    this.requiredAuthor = requiredAuthor;
+    this.feed = feed;
     this.group = group;
     this.revision = afterRevision;
     this.subscriber = subscriber;
@@ -77,8 +82,8 @@ public final class Subscription {
     group.getLoop().checkThread();
     long feedRevision = feed.getRevision();
     long initialSentRevision = getSentRevision();
- boolean hasLogBatches = !batchesFromLog.isEmpty();
-int deliveredBytes = 0;
+    boolean hasLogBatches = !batchesFromLog.isEmpty();
+    int deliveredBytes = 0;
     while (revision < feedRevision && !closed && !isSuspended && subscriber.isWritable()) {
       if (batchesFromLog.isEmpty()) {
         releaseExtent();
@@ -86,7 +91,7 @@ int deliveredBytes = 0;
       if (deliveredBytes >= MAX_BYTES_PER_TASK) {
         isSuspended = true;
         group.getLoop().execute(this::endSuspension);
- break;
+        break;
       }
       ChangeBatch batch =
           batchesFromLog.isEmpty() ? feed.findRecentBatch(revision) : batchesFromLog.remove();
@@ -99,8 +104,11 @@ int deliveredBytes = 0;
       }
     }
     // A subscriber that catches up from the log must see progress, or it leaves this node.
-    subscriber.endDelivery(!closed && (hasLogBatches || getSentRevision() < Math.max(awaitedRevision, ownRevision)));
-    if (!isSuspended) { releaseExtent(); }
+    subscriber.endDelivery(
+        !closed && (hasLogBatches || getSentRevision() < Math.max(awaitedRevision, ownRevision)));
+    if (!isSuspended) {
+      releaseExtent();
+    }
     if (getSentRevision() > initialSentRevision) {
       deliveryNanos = feed.getNanoTime();
       deliveryListener.accept(getSentRevision());
@@ -120,7 +128,7 @@ int deliveredBytes = 0;
     group.getLoop().checkThread();
     if (demand.sessionId() != 0 && !closed) {
       feed.getSessions().removeSubscription(awaitedSessionId, this);
- feed.getSessions().addSubscription(demand.sessionId(), this);
+      feed.getSessions().addSubscription(demand.sessionId(), this);
       awaitedSessionId = demand.sessionId();
     }
     if (demand.revision() != awaitedRevision) {
@@ -135,10 +143,18 @@ int deliveredBytes = 0;
     }
   }
 
+  /** Thread-safe. */
+  Scope getScope() {
+    return subscriber.getScope();
+  }
+
   /** Arranges, on the core loop, for a commit of the subscriber's session to be delivered now. */
   void onSessionCommit(ChangeCursor commit) {
     if (requiredAuthor == null
-        || commit.getOrigin().filter(origin -> origin.identity().equals(requiredAuthor)).isPresent()) {
+        || commit
+            .getOrigin()
+            .filter(origin -> origin.identity().equals(requiredAuthor))
+            .isPresent()) {
       ownRevision = commit.getRevision();
       group.scheduleDelivery();
     }
@@ -147,7 +163,9 @@ int deliveredBytes = 0;
   /** Resumes if the subscriber lacks {@code urgentRevision}, or an available one that it awaits. */
   void resumeIfAwaited(long urgentRevision) {
     long sentRevision = getSentRevision();
- if (revision < urgentRevision || sentRevision < ownRevision || findDemandAfter(sentRevision) <= feed.getRevision()) {
+    if (revision < urgentRevision
+        || sentRevision < ownRevision
+        || findDemandAfter(sentRevision) <= feed.getRevision()) {
       resume();
     }
   }
@@ -181,10 +199,10 @@ int deliveredBytes = 0;
   }
 
   private long getSentRevision() {
- return subscriber.getSentRevision(revision);
-}
+    return subscriber.getSentRevision(revision);
+  }
 
-private void readFromLog() {
+  private void readFromLog() {
     if (revision < feed.getStoredRevision()) {
       endWithFailure(feed.createCompactedFailure(revision));
       return;

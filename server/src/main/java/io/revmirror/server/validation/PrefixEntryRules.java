@@ -27,7 +27,7 @@ final class PrefixEntryRules {
     }
     PrefixEntry stored =
         switch (requested.kind()) {
-          case KEYSPACE -> requested;
+          case KEYSPACE -> KeyspaceRules.deriveEntry(pending.getCatalog().prefixes(), requested);
           case SCHEMA -> requested;
         };
     return CatalogChange.ofPrefixEntry(pending.getCatalog().prefixes(), stored);

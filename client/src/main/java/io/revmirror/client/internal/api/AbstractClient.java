@@ -6,6 +6,7 @@ import io.revmirror.client.CommitOutcome;
 import io.revmirror.client.CommitResult;
 import io.revmirror.client.CommitStatistics;
 import io.revmirror.client.DeletionResult;
+import io.revmirror.client.Keyspace;
 import io.revmirror.client.ReadResult;
 import io.revmirror.client.Snapshot;
 import io.revmirror.client.Transaction;
@@ -24,6 +25,7 @@ import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.security.CertificateStatus;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -165,6 +167,28 @@ abstract class AbstractClient implements Client {
   public final long waitForIndex(String indexName, Duration timeout) {
     TransactionScope.requireOutsideBody(); // The reads run on other threads.
     return Client.super.waitForIndex(indexName, timeout);
+  }
+
+  @Override
+  public final CommitResult<@Nullable Void> createKeyspace(
+      TransactionOptions options, String prefix) {
+    return new KeyspaceOperations(this).createKeyspace(options, prefix);
+  }
+
+  @Override
+  public final CommitResult<@Nullable Void> dropKeyspace(
+      TransactionOptions options, String prefix) {
+    return new KeyspaceOperations(this).dropKeyspace(options, prefix);
+  }
+
+  @Override
+  public final ReadResult<List<Keyspace>> listKeyspaces() {
+    return new KeyspaceOperations(this).listKeyspaces();
+  }
+
+  @Override
+  public final Keyspace waitForKeyspace(String prefix, Duration timeout) {
+    return new KeyspaceOperations(this).waitForKeyspace(prefix, timeout);
   }
 
   @Override
