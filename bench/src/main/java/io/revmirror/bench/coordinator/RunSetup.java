@@ -12,6 +12,7 @@ import io.revmirror.bench.driver.revmirror.RevmirrorCluster;
 import io.revmirror.bench.driver.revmirror.RevmirrorSystem;
 import io.revmirror.bench.echo.EchoServer;
 import io.revmirror.bench.network.EmulatedNetwork;
+import io.revmirror.bench.report.Latencies;
 import io.revmirror.bench.report.Progress;
 import io.revmirror.bench.report.Report;
 import io.revmirror.bench.system.ResourceStack;
@@ -24,9 +25,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
 
 /** Starts the store and the workers of one run, loads the data, and reports those conditions. */
@@ -64,11 +67,12 @@ final class RunSetup {
     report.putNumber("load_seconds", Timing.getSecondsSince(loadStartNanos));
 
     long mirrorStartNanos = System.nanoTime();
-    workers.setUpWorkers(
-        options.target,
-        (role, roleIndex) -> routeWorker(role, roleIndex, endpoints),
-        getEchoEndpoints,
-        dataset);
+    reportStartTimes(
+        workers.setUpWorkers(
+            options.target,
+            (role, roleIndex) -> routeWorker(role, roleIndex, endpoints),
+            getEchoEndpoints,
+            dataset));
     report.putNumber("mirror_start_seconds", Timing.getSecondsSince(mirrorStartNanos));
     return new Coordinator(
         options,
@@ -80,6 +84,20 @@ final class RunSetup {
             Optional.ofNullable(cluster)),
         workers,
         checker);
+  }
+
+  private void reportStartTimes(List<WorkerPool.StartTime> startTimes) {
+    Latencies latencies = new Latencies();
+    Map<String, Long> slowestMillisByHost = new TreeMap<>();
+    for (WorkerPool.StartTime start : startTimes) {
+      if (start.role() == WorkerRole.MIRROR) {
+        latencies.recordNanos(Math.round(start.seconds() * Timing.NANOS_PER_SECOND));
+        slowestMillisByHost.merge(start.host(), Math.round(start.seconds() * 1000), Math::max);
+      }
+    }
+    report.putNumber("mirror_start_p50_seconds", latencies.getPercentileMillis(50) / 1000);
+    report.putNumber("mirror_start_p90_seconds", latencies.getPercentileMillis(90) / 1000);
+    report.putValue("mirror_start_ms_by_host", slowestMillisByHost);
   }
 
   private String routeWorker(WorkerRole role, int roleIndex, String endpoints) {

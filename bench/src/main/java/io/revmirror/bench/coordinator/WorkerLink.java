@@ -28,10 +28,12 @@ final class WorkerLink implements Closeable {
   private final WorkerMessage.Hello hello;
   private final String description;
   private final String coordinatorHost;
+  private final String workerHost;
 
   WorkerLink(Socket socket) throws IOException {
     channel = new MessageChannel(socket);
     coordinatorHost = socket.getLocalAddress().getHostAddress();
+    workerHost = socket.getInetAddress().getHostAddress();
     hello = (WorkerMessage.Hello) channel.receiveMessage(REPLY_TIMEOUT);
     description =
         "worker process %d on %s".formatted(hello.pid(), socket.getInetAddress().getHostAddress());
@@ -45,6 +47,10 @@ final class WorkerLink implements Closeable {
   /** Returns the address at which the worker reaches this machine. */
   String getCoordinatorHost() {
     return coordinatorHost;
+  }
+
+  String getWorkerHost() {
+    return workerHost;
   }
 
   WorkerMessage.Hello getHello() {

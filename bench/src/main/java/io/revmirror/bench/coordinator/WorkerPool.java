@@ -74,8 +74,11 @@ final class WorkerPool implements AutoCloseable {
             options.workerOptions);
   }
 
+  /** The time that the worker on {@code host} took to open its client. */
+  record StartTime(WorkerRole role, String host, double seconds) {}
+
   /** Waits for all workers, assigns their roles and waits until each has opened its client. */
-  void setUpWorkers(
+  List<StartTime> setUpWorkers(
       TargetName target,
       BiFunction<WorkerRole, Integer, String> getEndpoints,
       Function<WorkerLink, String> getEchoEndpoints,
@@ -101,7 +104,14 @@ final class WorkerPool implements AutoCloseable {
           }
         });
     Progress.printLine("starting the mirrors");
-    callWorkers(totalCount, (index, link) -> link.sendRequest(setups.get(index), SETUP_TIMEOUT));
+    long startNanos = System.nanoTime();
+    return callWorkers(
+        totalCount,
+        (index, link) -> {
+          link.sendRequest(setups.get(index), SETUP_TIMEOUT);
+          return new StartTime(
+              setups.get(index).role(), link.getWorkerHost(), Timing.getSecondsSince(startNanos));
+        });
   }
 
   private boolean acceptWorkers() throws IOException {
