@@ -5,3 +5,37 @@
 On 32 cores, `fleet --mirrors 60` saturates the machine, so its p99 of 1 to 2 s measures the kernel's run queues. The burst also collapses
 there, while 40 mirrors' compilers take the nodes' cores. One machine cannot say which of this remains when every process has cores of its own, nor
 hold 60 mirrors of 20 million rows (290 GB). So: on separate machines, which resource bounds each phase of the main job, and does the burst still collapse?
+
+## Method
+
+21 VMs of 8 vCPUs with TLS: 5 nodes, 15 with four mirrors each, and the coordinator. A round trip takes 2.1 ms, and one VM sent at most 310 MB/s. The network is a tunnel
+that uses the VMs' own cores. The VMs were not selected, and their hosts withheld up to 4.8 of the 8 cores (*steal*). [`run-on-machines`](drivers/run-on-machines) starts the processes,
+[`sample-machine`](drivers/sample-machine) records each machine's cores, threads, links and disk, and the transactions' own [traces](tracing.md) give the stages. No answer was wrong.
+
+```sh
+fleet --mirrors 60 --records 20000000 --rate 6000,25000,50000 --seconds 30 --warm-up-seconds 75
+failover --burst --fault external --mirrors 60 --records 20000000 --seconds 21 --warm-up-seconds 40   # the leader is killed after 7 s
+```
+
+## Before the speed work: 10a9ea1c, one run
+
+The limit of a transaction is the benchmark's *bound*: a store without any cost, on the round trips of a bare echo in the same seconds, with the same hot keys.
+Shares of a transaction are the median stages; those of its slowest 1% are means.
+
+| Phase | Took | Limit, and how it is counted | Half; 90%; last | Where the time went | Why the last were last |
+|---|---|---|---|---|---|
+| Load 20 million rows | 87 s | 52 s: 4.0 GB of log to four followers on the leader's link | All nodes apply each batch; the slowest finished its checkpoint 22 s after the first | The apply thread computed for 66-89% of the time and the checkpoint writer for 70%. The leader's link was 60% full and the disks 15% busy. Half of all cores were idle. | A slower VM: its apply thread needed 89%. Checkpoints wrote twice the log's bytes. |
+| Start 60 cold mirrors | 79 s | 28 s: 43 GB on five links. With peers, 10 s on each mirror machine's link. | 44; 75; 79 s | Mirror machines computed for 43%, lost 6% to steal and waited for chunks for 51%. Three nodes sent 140-225 MB/s, one 27, and the leader nothing. | Three VMs took 76-79 s against 34 for the best. Two had 1.4 and 2.5 cores of steal, and received a third and a sixth as fast. |
+| The same, on an idle store | 63 s | 28 s | 41; 53; 63 s | 45% computing, a fifth of it compiling. Four followers sent 151-310 MB/s, the leader nothing. | One VM, 10 s after the next |
+| 6,000 txn/s | p50 7.0 ms, p99 57 | 4.6 and 25 ms | p99.9 178 ms | Network and wake-ups 4.0 ms, sync 0.65, quorum 0.5, leader's queue 0.5, computing 0.5. Nodes were half idle, with one core polling. | Of 98 ms: retry lock 44, network 35, catching up 5. The echo's own p99 was 16 ms. |
+| 25,000 txn/s | p50 8.5 ms, p99 1,516; 3,702 failed | 5.8 and 57 ms | p99.9 failed | As above, with 5.0 ms of network. A mirror's loop took 0.25 core. Every node was writing a checkpoint. | Of 1,355 ms, 1,264 in the client's window. For 10 s one mirror VM lost 4.8 cores to steal and had none idle. The other seconds had a p99 of 40-260 ms. |
+| 50,000 txn/s | 41,000 committed; p50 1,960 ms; 204,083 failed | 6.3 and 49 ms | | Waiting: 1,209 ms in the client's window and 22 in the leader's queue. No link was over 30% full, and nodes had 3-4 idle cores. | Of 4,922 ms: window 2,801, retry lock 2,060. The leader was also replaced as slow. |
+| Burst to 24,000 txn/s, leader killed | No failure; commits stopped for 98 ms | About 50 ms, as at 25,000 | p99 by second: 50, then 288, 782, 1,609, 1,439 in the burst, then 742, 131, 65 | The new leader's compiler took 1.2 cores, and each mirror's 0.2. Mirror machines were half idle. | Of 1,033 ms: retry lock 563, window 410. |
+
+What this says:
+
+- **The machines mostly wait.** In no transaction phase was a node's or a typical mirror's CPU, link or disk full. The slowest transactions wait for retry locks and for the windows that those waiters fill,
+  so coordination comes first, before the cost of a commit.
+- **The burst's failures belong to one machine.** With cores of its own the fleet fails nothing, but its p99 still rises 50 times, and it begins to rise before the kill.
+- **A cold start is bound by the followers' links,** while the leader's is unused. A node whose newest checkpoint differs from the others' sends little.
+- A wrong guess: the leader's client loops were runnable but not running for half as long as they ran (0.49 against 0.88 cores at 25,000 a second), beside three idle cores. We had expected that only on a saturated machine.
