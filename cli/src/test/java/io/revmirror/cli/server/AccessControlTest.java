@@ -41,6 +41,7 @@ import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.model.Scope;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.etcd.EtcdServer;
 import io.revmirror.etcd.api.CompactionRequest;
@@ -66,7 +67,6 @@ import io.revmirror.protocol.commit.Guard;
 import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.protocol.commit.RetryTiming;
 import io.revmirror.protocol.commit.Write;
-import io.revmirror.protocol.propagation.MinRevisionReport;
 import io.revmirror.protocol.read.CountRequest;
 import io.revmirror.protocol.read.IndexedPointer;
 import io.revmirror.protocol.read.MultiGetRequest;
@@ -81,6 +81,7 @@ import io.revmirror.protocol.security.Identity;
 import io.revmirror.protocol.security.Role;
 import io.revmirror.protocol.security.TlsConfig;
 import io.revmirror.protocol.snapshot.ManifestRequest;
+import io.revmirror.protocol.stream.FetchRequest;
 import io.revmirror.protocol.stream.Subscribe;
 import io.revmirror.server.embedded.EmbeddedCluster;
 import java.io.IOException;
@@ -359,7 +360,7 @@ class AccessControlTest {
         List.of(
             new Subscribe(1, 0, Subscribe.Mode.REPLICA),
             new Probe(0, "", 0, 0),
-            new MinRevisionReport(1, 1),
+            new FetchRequest(1, Scope.of("secrets/")),
             new ManifestRequest(0, 0),
             new StatusRequest(),
             new ScanRequest(1, secretIndexId, KeyRange.ALL, false, 1, false),

@@ -1,0 +1,251 @@
+package io.revmirror.engine.snapshot;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.revmirror.engine.Engine;
+import io.revmirror.engine.EngineView;
+import io.revmirror.engine.batch.BatchSlicer;
+import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.batch.ChangeCursor;
+import io.revmirror.engine.batch.ScopedChain;
+import io.revmirror.engine.codec.MalformedDataException;
+import io.revmirror.engine.model.HistoryHashMask;
+import io.revmirror.engine.model.IndexDefinition;
+import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.model.Scope;
+import io.revmirror.engine.store.OffHeapEngine;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A replica of a scope equals the projection of a full one, and receives nothing else. */
+class KeyspaceModelTest {
+  private static final int CHUNK_BYTES = 600;
+  private static final List<Scope> SCOPES =
+      List.of(Scope.of("a/"), Scope.of("b/x/"), Scope.of("a/", "a0", "b/y/"));
+
+  private final List<ChangeBatch> log = new ArrayList<>();
+  private final List<PartialReplica> replicas = new ArrayList<>();
+
+  /** The expected content of each scope after each batch, read from the full engine. */
+  private final Map<Scope, Map<Long, List<Object>>> contentsByScope = new HashMap<>();
+
+  private Engine node = OffHeapEngine.createEmpty(1, 0);
+  private BatchSlicer slicer = BatchSlicer.EMPTY;
+
+  @AfterEach
+  void closeEngines() {
+    node.close();
+    replicas.forEach(replica -> replica.engine.close());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void replicasFollowTheirScopes(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    KeyspaceHistory history = new KeyspaceHistory(seed);
+    node.trackKeyspaces();
+    int verifiedDigestCount = 0;
+    for (int step = 0; step < 400; step++) {
+      applyBatch(history.createRandomBatch());
+      if (random.nextInt(12) == 0) {
+        writeCheckpoint(/* restartsNode= */ random.nextBoolean());
+      }
+      for (PartialReplica replica : replicas) {
+        // A replica that lags meets indexes that the node has dropped since.
+        if (slicer.getKeyspaces().hasPrefixes(replica.scope) && random.nextInt(6) == 0) {
+          replica.catchUp();
+          var digest = node.getWriterView().findDigest(replica.scope);
+          if (digest.isPresent()) {
+            assertThat(replica.engine.getWriterView().getDigest()).isEqualTo(digest.getAsLong());
+            verifiedDigestCount++;
+          }
+        }
+      }
+    }
+    assertThat(verifiedDigestCount).isGreaterThan(20);
+  }
+
+  @Test
+  void digestOfANewKeyspaceIsKnownOnceAnyEarlierViewHasBeenExported() {
+    KeyspaceHistory history = new KeyspaceHistory(1);
+    Scope scope = Scope.of("a/");
+    node.trackKeyspaces();
+    applyBatch(history.createRowBatch(30));
+    applyBatch(history.createKeyspaceBatch("a/"));
+    try (EngineView earlier = node.openView();
+        SnapshotWriter writer = new SnapshotWriter(earlier)) {
+      applyBatch(history.createRowBatch(30));
+      assertThat(node.getWriterView().findDigest(scope)).isEmpty();
+
+      assertThat(writer.nextChunk()).isNotNull();
+    }
+    EngineView view = node.getWriterView();
+    assertThat(view.findDigest(scope)).hasValue(view.recomputeDigest(scope));
+  }
+
+  @Test
+  void engineThatDoesNotTrackKeyspacesReportsNoOutdatedDigest() {
+    KeyspaceHistory history = new KeyspaceHistory(1);
+    applyBatch(history.createKeyspaceBatch("a/"));
+    try (Engine mirror = EncodedSnapshot.copyEngine(node)) {
+      mirror.apply(history.createRowBatch(30));
+
+      assertThat(mirror.getWriterView().findDigest(Scope.of("a/"))).isEmpty();
+      assertThatThrownBy(mirror::trackKeyspaces).isInstanceOf(IllegalStateException.class);
+    }
+  }
+
+  @Test
+  void anyDamagedByteOfAScopedBatchIsDetected() {
+    KeyspaceHistory history = new KeyspaceHistory(1);
+    applyBatch(history.createKeyspaceBatch("a/"));
+    byte[] bytes = slicer.projectBatch(history.createRowBatch(10), Scope.of("a/")).getBytes();
+
+    for (int offset = 0; offset < bytes.length; offset++) {
+      byte[] damaged = bytes.clone();
+      damaged[offset] ^= 0x10;
+      assertThatThrownBy(() -> ChangeBatch.decode(damaged))
+          .isInstanceOf(MalformedDataException.class);
+    }
+  }
+
+  @Test
+  void scopesThatMeetTheSameChangesShareOneProjection() {
+    KeyspaceHistory history = new KeyspaceHistory(1);
+    applyBatch(history.createKeyspaceBatch("a/"));
+    applyBatch(history.createKeyspaceBatch("idle/"));
+    ChangeBatch batch = history.createRowBatch(30);
+
+    assertThat(slicer.projectBatch(batch, Scope.of("idle/"))).isNull();
+    assertThat(slicer.projectBatch(batch, Scope.of("a/", "idle/")))
+        .isNotNull()
+        .isSameAs(slicer.projectBatch(batch, Scope.of("a/")));
+  }
+
+  private void applyBatch(ChangeBatch batch) {
+    node.apply(batch);
+    node.publish();
+    log.add(batch);
+    slicer = slicer.withCatalog(node.getWriterView().getCatalog());
+    for (Scope scope : SCOPES) {
+      contentsByScope
+          .computeIfAbsent(scope, _ -> new HashMap<>())
+          .put(batch.getRevision(), readContent(node.getWriterView(), scope));
+    }
+  }
+
+  private void writeCheckpoint(boolean restartsNode) {
+    EncodedSnapshot snapshot = EncodedSnapshot.writeSnapshot(node, CHUNK_BYTES);
+    if (restartsNode) {
+      node.close();
+      node = snapshot.loadEngine();
+      node.trackKeyspaces();
+    }
+    // This is what a mirror of 0.5.0 loads.
+    try (Engine copy =
+        new EncodedSnapshot(snapshot.manifest().withoutKeyspaceTable(), snapshot.chunks())
+            .loadEngine()) {
+      assertThat(copy.getWriterView().getDigest()).isEqualTo(node.getWriterView().getDigest());
+    }
+    for (Scope scope : SCOPES) {
+      if (slicer.getKeyspaces().hasPrefixes(scope)) {
+        assertThat(node.getWriterView().findDigest(scope))
+            .hasValue(node.getWriterView().recomputeDigest(scope));
+        if (replicas.size() == 6) {
+          replicas.removeFirst().engine.close();
+        }
+        replicas.add(new PartialReplica(snapshot, scope));
+      }
+    }
+  }
+
+  private static List<Object> readContent(EngineView view, Scope scope) {
+    List<Object> content = new ArrayList<>();
+    scope
+        .getPrefixes()
+        .forEach(prefix -> view.scanRows(KeyRange.ofPrefix(prefix), false, content::add));
+    for (IndexDefinition index : view.getCatalog().definitions()) {
+      if (scope.containsIndex(index.spec())) {
+        content.add(index);
+        view.scanIndex(
+            index.id(),
+            KeyRange.ALL,
+            false,
+            (indexKey, row) -> content.add(Keys.toDisplayString(Keys.concat(indexKey, row.key()))));
+      }
+    }
+    return content;
+  }
+
+  private final class PartialReplica {
+    final Scope scope;
+    final Engine engine;
+    private final ScopedChain chain;
+    private int nextLogIndex = log.size();
+
+    PartialReplica(EncodedSnapshot source, Scope scope) {
+      this.scope = scope;
+      byte[] encoded = new ChunkLayout(source.manifest()).selectScope(scope).encode();
+      assertHasNoSecret(encoded);
+      SnapshotManifest manifest = SnapshotManifest.decode(encoded);
+      List<byte[]> chunks =
+          IntStream.range(0, manifest.getChunkCount())
+              .mapToObj(index -> source.chunks().get(manifest.getSourceIndex(index)))
+              .toList();
+      engine = new EncodedSnapshot(manifest, chunks).loadEngine();
+      chain = new ScopedChain(scope, engine.getRevision(), this::receiveBatch);
+      assertEqualsProjection();
+    }
+
+    void catchUp() {
+      while (nextLogIndex < log.size()) {
+        chain.addBatch(log.get(nextLogIndex++), slicer);
+      }
+      chain.advanceOutput();
+      assertThat(engine.getRevision()).isEqualTo(node.getRevision());
+      assertThat(engine.getWriterView().getHistoryHash())
+          .isEqualTo(HistoryHashMask.maskHash(node.getWriterView().getHistoryHash()))
+          .isNotEqualTo(node.getWriterView().getHistoryHash());
+    }
+
+    private void receiveBatch(ChangeBatch sent) {
+      assertHasNoSecret(sent.getBytes());
+      ChangeBatch batch = ChangeBatch.decode(sent.getBytes());
+      ChangeCursor cursor = batch.openCursor();
+      while (cursor.nextCommit()) {
+        while (cursor.nextChange()) {
+          if (cursor.isRowChange()) {
+            assertThat(cursor.getTransactionId().sequence()).isEqualTo(cursor.getRevision());
+            assertThat(cursor.getOrigin().orElseThrow().reason())
+                .isEqualTo("commit " + cursor.getRevision());
+          }
+        }
+      }
+      engine.apply(batch);
+      engine.publish();
+      assertEqualsProjection();
+    }
+
+    private void assertEqualsProjection() {
+      EngineView view = engine.getWriterView();
+      assertThat(readContent(view, Scope.ALL))
+          .isEqualTo(contentsByScope.get(scope).get(view.getRevision()));
+      assertThat(view.getCatalog().prefixes().entries()).isEmpty();
+    }
+
+    private static void assertHasNoSecret(byte[] bytes) {
+      assertThat(new String(bytes, ISO_8859_1)).doesNotContain(KeyspaceHistory.SECRET);
+    }
+  }
+}
