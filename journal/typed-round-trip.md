@@ -33,7 +33,9 @@ The comparison replaces the verification of merges too, and the analysis of omit
 | `equals` or JSON instead of fields | Fields | `equals` often compares only an id, and JSON lacks exactly what is lost. `equals` remains for fields that cannot be opened. |
 | Sets and maps | Pair elements by a structural hash, then try the rest | Elements may lack `hashCode`. A plain search is quadratic. |
 | Cycles | Assume that a visited pair is equal, and undo the assumptions of a failed trial | A stack of ancestors is exponential in a clique. |
-| Times | Accept another zone, and a truncated fraction of a second | Mappers do both by default or by a common setting. A tolerance of one second would accept an unstored `Instant.now()`, and equal JSON would accept the pattern `hh`. |
+| Times | The same instant, in a zone with the same rules | Another zone and a truncated fraction were accepted at first, because mappers do both by default or by a common setting. But a `notBefore` then began early, and `getDayOfWeek` changed. |
+| Sets | Decode every `HashSet` as a `LinkedHashSet` | Refusing an ordered set in a field of type `Set` would refuse Kotlin's `setOf`. A merge ignores the decoded order where the new value's set has none; the first attempt saw a reordering there. |
+| Classes below a custom deserializer | A modifier in the table's own copy of the mapper checks each bean deserializer as it is built | It costs a read nothing. Walking each decoded object would also refuse classes that the deserializer builds correctly by hand. |
 | A getter's default for null | Accept only an empty collection | A `Boolean` that is null for "inherit" would be stored as false. |
 | A builder method without a getter | Accept, unless the class has an excluded field and the method adds to no collection | Lombok's `@Singular` generates one, and the comparison sees every other effect. |
 | `""` or `[]` under `NON_EMPTY` | Store it | It read back as null, which may mean "no restriction". |
@@ -57,13 +59,13 @@ AutoValue 1.11.0, or held Guava collections, back references, sealed interfaces 
 | A merge ignored the order of a map's keys, so `putFirst("eve", "deny")` was stored after `"*": "allow"`. A row without unknown members kept it. | The merge applies the order, unless the map is a `HashMap`, `ConcurrentHashMap` or `Map.of`. The first fix missed edited array elements and elements that differ only in that order, hence the property test. Comparing the order in each put would refuse every mapper that sorts keys. |
 | A case-insensitive `TreeSet` of denied users read back as a `HashSet`. | A lost comparator is refused, although some only order their elements: nothing shows which. Natural order is accepted. |
 | Lombok's `@Singular` beside a cached hash or an ignored field made the class read-only. 0.5.0 stored it correctly. | A builder method whose plural is a collection property is accepted. An irregular plural is still refused. |
-| A time reads back in the mapper's zone, so its hour and date change; a format without a fraction moves it by under a second. | Kept, and the manual names the setting. The first is Jackson's default for every `OffsetDateTime.now()`, and the second is the application's format. |
-| A `LinkedHashSet` in a field of type `Set` reads back unordered. | Kept: that type promises no order. |
+| A time reads back in the mapper's zone, so its hour and date change; a format without a fraction moves it by under a second. | Refused, with the settings that keep it. The cost: `OffsetDateTime.now()` with Jackson's defaults fails on a host outside UTC. |
+| A `LinkedHashSet` in a field of type `Set` reads back unordered. | It keeps its order. Jackson 3 decodes a `Set` of enums as an `EnumSet`, so another order of those is refused. |
 
 Lombok's `@Jacksonized` with `boolean isAdmin` lost that field in 0.5.0, and is now refused. No edit of a default, alias, any-setter or set of records was lost.
 No further mechanism was found to be redundant: the large ones check reads or keep unknown members, and the comparison sees neither.
 
-A put still loses what the application declares unstored, and behavior that belongs to a collection's class, such as the order of a `PriorityQueue` in a field of type `Queue`.
+A put still loses what the application declares unstored, and behavior that belongs to a collection's class, such as a capacity. What a custom deserializer does with its tokens is the application's code, and no read can check it.
 
 ## Cost
 
@@ -89,4 +91,4 @@ three runs on 4 cores of a busy machine. The absolute times varied twofold betwe
 
 ## Tests
 
-`RoundTripTest`, `CollectionOrderTest`, `UnstoredIndexTest`, and `TypedQueryTest` for a running cluster. On the jars of 0.5.0, 95 of the 136 cases of `RoundTripTest` fail.
+`RoundTripTest`, `CollectionOrderTest`, `TimeRoundTripTest`, `NestedClassCheckTest`, `UnstoredIndexTest`, and `TypedQueryTest` for a running cluster. On the jars of 0.5.0, 95 of the 136 cases of `RoundTripTest` fail.

@@ -50,6 +50,14 @@ final class ClassCatalog {
     return layout != null ? layout : layouts.computeIfAbsent(type, this::createLayout);
   }
 
+  /** Throws {@code IllegalArgumentException} if no table can read {@code type} correctly. */
+  void checkReadable(Class<?> type) {
+    String problem = getLayout(type).findReadProblem();
+    if (problem != null) {
+      throw new IllegalArgumentException(problem);
+    }
+  }
+
   /**
    * Returns whether the non-recursive record {@code type} has, at any depth, a member that the
    * mapper writes from another method than a component's accessor.

@@ -111,10 +111,7 @@ final class ClassCheck {
   private void visitBean(BeanType bean, TypeNode node) {
     Class<?> type = bean.rawClass();
     ClassLayout layout = catalog.getLayout(type);
-    String readProblem = layout.findReadProblem();
-    if (readProblem != null) {
-      throw new IllegalArgumentException(readProblem);
-    }
+    catalog.checkReadable(type);
     writeProblem = writeProblem != null ? writeProblem : layout.findWriteProblem();
     node.unstoredNames = layout.unstoredNames;
     hasUnstoredMember |= !layout.unstoredNames.isEmpty();

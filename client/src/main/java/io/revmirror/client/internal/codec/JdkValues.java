@@ -1,5 +1,8 @@
 package io.revmirror.client.internal.codec;
 
+import java.util.concurrent.PriorityBlockingQueue;
+import java.util.PriorityQueue;
+import java.time.zone.ZoneRules;
 import java.math.BigDecimal;
 import java.net.URL;
 import java.time.Duration;
@@ -36,6 +39,9 @@ import org.jspecify.annotations.Nullable;
 final class JdkValues {
   private static final String GUAVA_NATURAL_ORDER = "com.google.common.collect.NaturalOrdering";
 
+  /** A name, because the module {@code java.sql} may be absent. */
+  private static final String SQL_TIMESTAMP = "java.sql.Timestamp";
+
   private JdkValues() {}
 
   /** Returns the content of an optional or atomic reference, and any other value itself. */
@@ -70,8 +76,7 @@ final class JdkValues {
   }
 
   /**
-   * Returns whether {@code actual} equals {@code expected}, is the same number, or is the same time
-   * in another zone or with a truncated fraction of a second, as a mapper's settings may ask.
+   * Returns whether {@code actual} equals {@code expected}, or is the same number or time.
    */
   static boolean isEquivalent(Object expected, Object actual) {
     if (expected instanceof URL) {
@@ -85,9 +90,8 @@ final class JdkValues {
     }
     Instant expectedTime = toInstant(expected);
     if (expectedTime != null) {
-      Instant actualTime = toInstant(actual);
-      return Stream.of(ChronoUnit.NANOS, ChronoUnit.MICROS, ChronoUnit.MILLIS, ChronoUnit.SECONDS)
-          .anyMatch(unit -> expectedTime.truncatedTo(unit).equals(actualTime));
+      return expectedTime.equals(toInstant(actual))
+          && Objects.equals(findZoneRules(expected), findZoneRules(actual));
     }
     // These classes do not implement equals, or not for every instance of one value.
     return switch (expected) {
@@ -106,9 +110,12 @@ final class JdkValues {
    */
   static @Nullable Class<?> findComparatorClass(Collection<?> collection) {
     Comparator<?> comparator =
-        collection instanceof SortedSet<?> set
-            ? set.comparator()
-            : findComparator(collection.spliterator());
+        switch (collection) {
+          case SortedSet<?> set -> set.comparator();
+          case PriorityQueue<?> queue -> queue.comparator();
+          case PriorityBlockingQueue<?> queue -> queue.comparator();
+          default -> findComparator(collection.spliterator());
+        };
     return comparator == null
             || comparator.equals(Comparator.naturalOrder())
             || comparator.getClass().getName().equals(GUAVA_NATURAL_ORDER)
@@ -148,6 +155,17 @@ final class JdkValues {
     }
   }
 
+  /** Zones with equal rules, such as {@code UTC} and {@code Z}, give the same local times. */
+  private static @Nullable ZoneRules findZoneRules(Object value) {
+    return switch (value) {
+      case OffsetDateTime time -> time.getOffset().getRules();
+      case OffsetTime time -> time.getOffset().getRules();
+      case ZonedDateTime time -> time.getZone().normalized().getRules();
+      case Calendar calendar -> calendar.getTimeZone().toZoneId().normalized().getRules();
+      default -> null;
+    };
+  }
+
   /** Maps a time or duration to the time line, so that all of them compare alike. */
   @SuppressWarnings("JavaUtilDate") // The application chooses the class.
   private static @Nullable Instant toInstant(Object value) {
@@ -162,6 +180,7 @@ final class JdkValues {
               -time.getOffset().getTotalSeconds(), time.toLocalTime().toNanoOfDay());
       case Duration duration when Math.abs(duration.toDays()) < Integer.MAX_VALUE ->
           Instant.EPOCH.plus(duration);
+      case Date date when date.getClass().getName().equals(SQL_TIMESTAMP) -> date.toInstant();
       case Date date -> Instant.ofEpochMilli(date.getTime());
       case Calendar calendar -> calendar.toInstant();
       default -> null;

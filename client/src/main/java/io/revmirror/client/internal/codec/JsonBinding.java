@@ -1,5 +1,6 @@
 package io.revmirror.client.internal.codec;
 
+import java.util.function.Consumer;
 import io.revmirror.client.internal.codec.decoder.MapperInspector;
 import java.io.IOException;
 import java.lang.reflect.Member;
@@ -13,6 +14,13 @@ import org.jspecify.annotations.Nullable;
  * missing from the class path. Implementations are thread-safe.
  */
 public interface JsonBinding<T> {
+
+  /**
+   * Returns a binding whose reads keep the stored order of a {@code Set}, and pass {@code
+   * beanCheck} each class that the mapper is about to decode by its properties, also below a custom
+   * deserializer. A read fails if {@code beanCheck} throws {@code IllegalArgumentException}.
+   */
+  JsonBinding<T> withBeanCheck(Consumer<Class<?>> beanCheck);
 
   /** Decodes exactly one JSON document, ignoring the members that the class does not know. */
   @Nullable T readValue(byte[] json) throws IOException;

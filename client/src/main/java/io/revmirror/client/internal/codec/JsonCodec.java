@@ -51,11 +51,11 @@ public final class JsonCodec<T> implements ValueCodec<T> {
    */
   public JsonCodec(Class<T> type, JsonBinding<T> binding) {
     MapperInspector inspector = binding.createInspector();
-    this.binding = binding;
     this.isTreeTable = binding.getVersion().containsClass(type);
     this.catalog = new ClassCatalog(binding);
     new AnnotationCheck(binding.getVersion(), catalog).checkClass(type);
     this.classCheck = new ClassCheck(type, catalog);
+    this.binding = binding.withBeanCheck(catalog::checkReadable);
     this.queryValues = new QueryValues(type, binding, catalog);
     this.recordDecoder = RecordDecoder.tryCreate(type, inspector);
     this.hasCustomGetter = recordDecoder != null && catalog.hasCustomGetter(type);

@@ -1,5 +1,8 @@
 package io.revmirror.client.internal.codec;
 
+import java.util.regex.Pattern;
+import java.util.SequencedSet;
+import java.util.Set;
 import io.revmirror.client.internal.codec.JsonTree.ObjectTree;
 import java.io.IOException;
 import java.util.Arrays;
@@ -11,6 +14,11 @@ import java.util.Map;
 final class RowMerger {
   /** The limit on the JSON that one put decodes to pair array elements. */
   private static final int MAX_PROBE_BYTES = 16 << 20;
+
+  private static final Pattern INDEX_SEGMENT = Pattern.compile("/\\d+(?=/|$)");
+
+  /** Whether any set of the updated value has an order, by its pointer without array indexes. */
+  private final Map<String, Boolean> isOrderedBySetPath = new HashMap<>();
 
   private final JsonCodec<?> codec;
   private final JsonBinding<?> binding;
@@ -38,8 +46,8 @@ final class RowMerger {
       if (Arrays.equals(binding.writeValue(storedValue, inclusion), storedBytes)) {
         return binding.writeValue(value, inclusion);
       }
+      JsonTree updated = encodeUpdatedTree(value, inclusion);
       JsonTree known = encodeTree(storedValue, inclusion);
-      JsonTree updated = encodeTree(value, inclusion);
       if (known.equalsInKeyOrder(updated)) {
         return storedBytes.clone();
       }
@@ -95,9 +103,34 @@ final class RowMerger {
     return encodeTree(codec.decode(json), inclusion);
   }
 
+  private JsonTree encodeUpdatedTree(Object value, Inclusion inclusion) throws IOException {
+    Map<String, Object> sources = new HashMap<>();
+    byte[] json = binding.writeValue(value, inclusion, sources::put);
+    sources.forEach(
+        (pointer, source) -> {
+          if (source instanceof Set) {
+            isOrderedBySetPath.merge(
+                removeIndexes(pointer), source instanceof SequencedSet, Boolean::logicalOr);
+          }
+        });
+    return JsonText.parseTree(json, sources);
+  }
+
+  /** A decoded set has an order, which is no change if the updated value's set there has none. */
   private JsonTree encodeTree(Object value, Inclusion inclusion) throws IOException {
     Map<String, Object> sources = new HashMap<>();
-    return JsonText.parseTree(binding.writeValue(value, inclusion, sources::put), sources);
+    byte[] json = binding.writeValue(value, inclusion, sources::put);
+    sources.replaceAll(
+        (pointer, source) ->
+            source instanceof SequencedSet
+                    && !isOrderedBySetPath.getOrDefault(removeIndexes(pointer), true)
+                ? Set.of()
+                : source);
+    return JsonText.parseTree(json, sources);
+  }
+
+  private static String removeIndexes(String pointer) {
+    return INDEX_SEGMENT.matcher(pointer).replaceAll("/");
   }
 
   private static IOException addRemedy(IOException failure) {

@@ -1,5 +1,8 @@
 package io.revmirror.client.internal.codec;
 
+import java.util.SequencedSet;
+import java.util.concurrent.PriorityBlockingQueue;
+import java.util.PriorityQueue;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import java.io.IOException;
 import java.lang.reflect.Array;
@@ -55,6 +58,11 @@ final class ValueComparison {
       new Difference(
           "",
           "would read back without its comparator, which decides its order and what it contains; apply the comparator in the setter or constructor, or put a collection without one");
+
+  private static final Difference OTHER_ORDER =
+      new Difference(
+          "",
+          "would read back in another order; declare it as LinkedHashSet, or put a set without an order, such as Set.copyOf");
 
   private record IdentityPair(Object expected, Object actual) {
     @Override
@@ -147,7 +155,7 @@ final class ValueComparison {
     if (JdkValues.isTime(expected) && JdkValues.isTime(actual) && isJdkValue) {
       return new Difference(
           "",
-          "would read back as another time; use a format that the mapper writes and reads alike, and that keeps at least the seconds, or truncate the time before the put");
+          "would read back as another time or in another zone; truncate it and convert it to the mapper's zone before the put, or use a format that keeps both: disable WRITE_DATES_AS_TIMESTAMPS and ADJUST_DATES_TO_CONTEXT_TIME_ZONE, and enable WRITE_DATES_WITH_ZONE_ID");
     }
     if (type == actual.getClass()) {
       return isJdkValue ? OTHER_VALUE : compareInstances(expected, actual);
@@ -289,10 +297,19 @@ final class ValueComparison {
     if (expected instanceof Set && !hasSameComparator(expected, actual)) {
       return OTHER_COMPARATOR;
     }
+    if (isPriorityQueue(expected) && !haveSamePriorities(expected, actual)) {
+      return OTHER_COMPARATOR;
+    }
     Difference difference =
         isOrdered(expected) && isOrdered(actual)
             ? compareOrdered(expected, actual)
             : compareUnordered(expected, actual);
+    if (difference == null
+        && expected instanceof SequencedSet
+        && !(actual instanceof SequencedCollection)
+        && compareOrdered(expected, actual) != null) {
+      return OTHER_ORDER;
+    }
     return difference != null ? difference : compareCollectionFields(expected, actual);
   }
 
@@ -300,6 +317,15 @@ final class ValueComparison {
   private static boolean hasSameComparator(Collection<?> expected, Collection<?> actual) {
     Class<?> comparatorClass = JdkValues.findComparatorClass(expected);
     return comparatorClass == null || comparatorClass == JdkValues.findComparatorClass(actual);
+  }
+
+  private static boolean isPriorityQueue(Collection<?> collection) {
+    return collection instanceof PriorityQueue || collection instanceof PriorityBlockingQueue;
+  }
+
+  private static boolean haveSamePriorities(Collection<?> expected, Collection<?> actual) {
+    return isPriorityQueue(actual)
+        && JdkValues.findComparatorClass(expected) == JdkValues.findComparatorClass(actual);
   }
 
   private static boolean isOrdered(Collection<?> collection) {

@@ -1,5 +1,10 @@
 package io.revmirror.client.internal.codec;
 
+import java.util.HashSet;
+import java.util.concurrent.TimeUnit;
+import java.util.Queue;
+import java.util.PriorityQueue;
+import java.util.LinkedHashSet;
 import static io.revmirror.client.internal.codec.TestCodecs.createCodec;
 import static io.revmirror.client.internal.codec.TestCodecs.mergeRow;
 import static io.revmirror.client.internal.codec.TestCodecs.updateRow;
@@ -48,6 +53,14 @@ class CollectionOrderTest {
   record UnorderedRules(HashMap<String, String> rules) {}
 
   record DenyList(Set<String> users) {}
+
+  static final class DenyBean {
+    public Set<String> users = Set.of();
+  }
+
+  record Jobs(Queue<String> names) {}
+
+  record SortedJobs(PriorityQueue<String> names) {}
 
   record SortedDenyList(SortedSet<String> users) {}
 
@@ -167,6 +180,56 @@ class CollectionOrderTest {
                 "{'rules':{'b':'deny','a':'deny'}}",
                 value -> value.rules().put("a", "allow")))
         .isEqualTo("{'rules':{'b':'deny','a':'allow'}}");
+  }
+
+  @Test
+  void setKeepsItsOrderInRecordsBeansAndMerges() throws IOException {
+    JsonCodec<DenyList> codec = createCodec(version, DenyList.class);
+    DenyList value = new DenyList(new LinkedHashSet<>(List.of("c", "a", "b")));
+
+    assertThat(codec.decode(codec.encode(value)).users()).containsExactly("c", "a", "b");
+    assertThat(mergeRow(codec, "{'users':['a','b','c'],'x':1}", value))
+        .isEqualTo("{'users':['c','a','b'],'x':1}");
+    DenyBean bean = TestCodecs.readRow(createCodec(version, DenyBean.class), "{'users':['c','a','b']}");
+    assertThat(bean.users).containsExactly("c", "a", "b");
+  }
+
+  /** Only Jackson 3 decodes it as an {@code EnumSet}. */
+  @Test
+  void setOfEnumsKeepsItsOrderOrIsRefused() throws IOException {
+    record Units(Set<TimeUnit> units) {}
+    Units value = new Units(new LinkedHashSet<>(List.of(TimeUnit.DAYS, TimeUnit.SECONDS)));
+
+    if (version == JacksonVersion.JACKSON_2) {
+      JsonCodec<Units> codec = createCodec(version, Units.class);
+      assertThat(codec.decode(codec.encode(value))).hasToString(value.toString());
+    } else {
+      assertThatThrownBy(() -> encodeValue(value)).hasMessageContaining("in another order");
+    }
+  }
+
+  @Test
+  void unorderedCopyOfADecodedSetIsNoChange() throws IOException {
+    record DenyLists(String name, List<DenyList> lists) {}
+    DenyList copy = new DenyList(new HashSet<>(List.of("a", "b", "c")));
+
+    assertThat(
+            mergeRow(
+                createCodec(version, DenyLists.class),
+                "{'lists':[{'users':['c','a','b'],'x':1}]}",
+                new DenyLists("n", List.of(copy))))
+        .isEqualTo("{'lists':[{'users':['c','a','b'],'x':1}],'name':'n'}");
+  }
+
+  @Test
+  void refusesAPriorityQueueThatWouldLoseItsOrder() throws IOException {
+    PriorityQueue<String> reversed = new PriorityQueue<>(Comparator.reverseOrder());
+    for (Object value : List.of(new Jobs(new PriorityQueue<>()), new SortedJobs(reversed))) {
+      assertThatThrownBy(() -> encodeValue(value), "put of %s", value)
+          .hasMessageContaining("without its comparator");
+    }
+    assertThat(encodeValue(new SortedJobs(new PriorityQueue<>(List.of("a")))))
+        .isEqualTo("{'names':['a']}");
   }
 
   @Test

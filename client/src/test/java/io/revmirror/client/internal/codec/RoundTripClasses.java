@@ -630,14 +630,6 @@ final class RoundTripClasses {
     public char initial;
   }
 
-  record Times(
-      Instant instant,
-      OffsetDateTime offset,
-      ZonedDateTime zoned,
-      LocalDate day,
-      Duration duration,
-      @JsonFormat(pattern = "yyyy-MM-dd HH:mm:ss") LocalDateTime local) {}
-
   record Optionals(Optional<Token> present, Optional<String> absent, OptionalInt number) {}
 
   @JsonInclude(JsonInclude.Include.NON_EMPTY)

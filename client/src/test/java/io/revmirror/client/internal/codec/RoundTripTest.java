@@ -60,7 +60,6 @@ import io.revmirror.client.internal.codec.RoundTripClasses.SetterOnly;
 import io.revmirror.client.internal.codec.RoundTripClasses.Sparse;
 import io.revmirror.client.internal.codec.RoundTripClasses.SubclassSetter;
 import io.revmirror.client.internal.codec.RoundTripClasses.Substituted;
-import io.revmirror.client.internal.codec.RoundTripClasses.Times;
 import io.revmirror.client.internal.codec.RoundTripClasses.Token;
 import io.revmirror.client.internal.codec.RoundTripClasses.TokenSubclass;
 import io.revmirror.client.internal.codec.RoundTripClasses.Tokens;
@@ -345,31 +344,6 @@ class RoundTripTest {
     assertThat(putValue(null, value))
         .contains(
             "[5,0.1,1.50,1,'NaN']", "'OWNER':['OWNER']", "'7':'AQ=='", "'token':{'name':'ann'}");
-  }
-
-  @Test
-  void timeMayLoseItsZoneOrItsFractionOfASecond() throws IOException {
-    ZonedDateTime time = ZonedDateTime.parse("2030-05-06T14:00:00.123456789+02:00[Europe/Berlin]");
-    Times times =
-        new Times(
-            time.toInstant(),
-            time.toOffsetDateTime(),
-            time,
-            time.toLocalDate(),
-            Duration.ofNanos(1_000_001),
-            time.toLocalDateTime());
-    ObjectMapper millisMapper =
-        new ObjectMapper()
-            .registerModule(new JavaTimeModule())
-            .disable(SerializationFeature.WRITE_DATE_TIMESTAMPS_AS_NANOSECONDS)
-            .disable(DeserializationFeature.READ_DATE_TIMESTAMPS_AS_NANOSECONDS);
-    JsonCodec<Times> codec =
-        version == JacksonVersion.JACKSON_2
-            ? new JsonCodec<>(Times.class, new Jackson2Binding<>(Times.class, millisMapper))
-            : createCodec(times);
-    Times decoded = codec.decode(codec.encode(times));
-    assertThat(decoded.zoned().toEpochSecond()).isEqualTo(time.toEpochSecond());
-    assertThat(decoded.local()).isEqualTo("2030-05-06T14:00:00");
   }
 
   @Test

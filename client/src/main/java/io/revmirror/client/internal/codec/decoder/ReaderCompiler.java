@@ -63,7 +63,7 @@ final class ReaderCompiler {
   private static final Map<Class<?>, Supplier<Collection<Object>>> COLLECTION_FACTORIES =
       Map.of(
           ArrayList.class, ArrayList::new,
-          HashSet.class, HashSet::new,
+          HashSet.class, LinkedHashSet::new, // As JsonBinding.withBeanCheck decodes it.
           LinkedHashSet.class, LinkedHashSet::new);
 
   private final MapperInspector mapper;

@@ -1,5 +1,6 @@
 package io.revmirror.client.internal.codec.jackson2;
 
+import java.util.function.Consumer;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.util.JsonGeneratorDelegate;
 import com.fasterxml.jackson.databind.AnnotationIntrospector;
@@ -44,6 +45,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The adapter for a Jackson 2 mapper. */
 public final class Jackson2Binding<T> implements JsonBinding<T> {
+  private final Class<T> valueType;
   private final ObjectMapper mapper;
   private final ObjectReader reader;
   private final ObjectWriter writer;
@@ -56,13 +58,23 @@ public final class Jackson2Binding<T> implements JsonBinding<T> {
 
   /** Takes {@code objectMapper} as an {@code Object}, so that callers link without Jackson 2. */
   public Jackson2Binding(Class<T> type, Object objectMapper) {
-    mapper = (ObjectMapper) objectMapper;
+    this(type, (ObjectMapper) objectMapper, (ObjectMapper) objectMapper);
+  }
+
+  private Jackson2Binding(Class<T> type, ObjectMapper mapper, ObjectMapper rowMapper) {
+    this.valueType = type;
+    this.mapper = mapper;
     reader =
-        mapper
+        rowMapper
             .readerFor(type)
             .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
             .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
     writer = mapper.writer();
+  }
+
+  @Override
+  public JsonBinding<T> withBeanCheck(Consumer<Class<?>> beanCheck) {
+    return new Jackson2Binding<>(valueType, mapper, Jackson2RowMapper.createMapper(mapper, beanCheck));
   }
 
   @Override

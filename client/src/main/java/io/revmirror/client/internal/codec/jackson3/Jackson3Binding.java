@@ -1,5 +1,6 @@
 package io.revmirror.client.internal.codec.jackson3;
 
+import java.util.function.Consumer;
 import io.revmirror.client.internal.codec.ClassDescription;
 import io.revmirror.client.internal.codec.ClassDescription.Property;
 import io.revmirror.client.internal.codec.Inclusion;
@@ -51,6 +52,7 @@ import tools.jackson.databind.util.NameTransformer;
 
 /** The adapter for a Jackson 3 mapper. */
 public final class Jackson3Binding<T> implements JsonBinding<T> {
+  private final Class<T> valueType;
   private final ObjectMapper mapper;
   private final ObjectReader reader;
   private final ObjectWriter writer;
@@ -58,13 +60,23 @@ public final class Jackson3Binding<T> implements JsonBinding<T> {
 
   /** Takes {@code objectMapper} as an {@code Object}, so that callers link without Jackson 3. */
   public Jackson3Binding(Class<T> type, Object objectMapper) {
-    mapper = (ObjectMapper) objectMapper;
+    this(type, (ObjectMapper) objectMapper, (ObjectMapper) objectMapper);
+  }
+
+  private Jackson3Binding(Class<T> type, ObjectMapper mapper, ObjectMapper rowMapper) {
+    this.valueType = type;
+    this.mapper = mapper;
     reader =
-        mapper
+        rowMapper
             .readerFor(type)
             .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
             .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
     writer = mapper.writer();
+  }
+
+  @Override
+  public JsonBinding<T> withBeanCheck(Consumer<Class<?>> beanCheck) {
+    return new Jackson3Binding<>(valueType, mapper, Jackson3RowMapper.createMapper(mapper, beanCheck));
   }
 
   @Override

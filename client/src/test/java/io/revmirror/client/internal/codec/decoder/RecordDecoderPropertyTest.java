@@ -138,14 +138,16 @@ final class RecordDecoderPropertyTest {
       new Statement(builder, "configure", new Object[] {feature, isEnabled}).execute();
     }
     Object mapper = builder.getClass().getMethod("build").invoke(builder);
-    return isJackson3 ? new Jackson3Binding<>(type, mapper) : new Jackson2Binding<>(type, mapper);
+    JsonBinding<?> binding =
+        isJackson3 ? new Jackson3Binding<>(type, mapper) : new Jackson2Binding<>(type, mapper);
+    return binding.withBeanCheck(_ -> {});
   }
 
   private static List<JsonBinding<?>> createBindings(Class<?> type) {
     return List.of(
-        new Jackson2Binding<>(type),
-        new Jackson2Binding<>(type, createJackson2Builder().build()),
-        new Jackson3Binding<>(type, createJackson3Builder().build()));
+        new Jackson2Binding<>(type).withBeanCheck(_ -> {}),
+        new Jackson2Binding<>(type, createJackson2Builder().build()).withBeanCheck(_ -> {}),
+        new Jackson3Binding<>(type, createJackson3Builder().build()).withBeanCheck(_ -> {}));
   }
 
   private static JsonMapper.Builder createJackson2Builder() {
