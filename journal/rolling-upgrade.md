@@ -90,3 +90,9 @@ That upgrade could not be a rolling one. Three nodes with TLS were formatted and
 
 The subscription gained a third mode while the client protocol kept version 1. Raising the version would name that error, but
 would also lock out every running 0.1.0 mirror during the upgrade. The changelog therefore says to upgrade the nodes first.
+
+## The warning "peer not authenticated"
+
+One run failed its last check on that warning, just after a node's start. A starting node is slow, so a client's connect timeout can end during the handshake, and the client then sends `close_notify`.
+Netty takes the engine's `NOT_HANDSHAKING` for success, and the session has no certificate. If the client has not read `ServerHello` yet, the JDK reports "Unexpected exception" instead.
+`MutualTlsTest.handshakeThatTheClientAbandonsLogsNoWarning` gave both messages. The connection was always refused; it now ends as any other closed one does. The script accepts the two messages only from 0.5.0.

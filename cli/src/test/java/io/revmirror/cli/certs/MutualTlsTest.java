@@ -1,5 +1,13 @@
 package io.revmirror.cli.certs;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.io.PrintStream;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -154,6 +162,32 @@ class MutualTlsTest {
     assertThat(acceptedIdentities).isEmpty();
   }
 
+  /** A client closes like this if its connect timeout ends while a starting node is slow. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void handshakeThatTheClientAbandonsLogsNoWarning(boolean hasReadServerHello) throws Exception {
+    Endpoint server = startServer(authority.issueCertificate(NODE, LOOPBACK, VALIDITY));
+    SSLEngine engine = SSLContext.getDefault().createSSLEngine();
+    engine.setUseClientMode(true);
+    ByteArrayOutputStream log = new ByteArrayOutputStream();
+    PrintStream standardError = System.err;
+    System.setErr(new PrintStream(log, true, UTF_8));
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
+      sendRecords(engine, socket);
+      if (hasReadServerHello) {
+        receiveRecord(engine, socket);
+      }
+      engine.closeOutbound();
+      sendRecords(engine, socket);
+      socket.getInputStream().readAllBytes();
+    } finally {
+      System.setErr(standardError);
+    }
+
+    assertThat(log.toString(UTF_8)).doesNotContain("closing the connection");
+    assertThat(acceptedIdentities).isEmpty();
+  }
+
   @Test
   void acceptsAnotherAuthorityOnlyOnceItIsInTheTrustFile() throws Exception {
     TlsConfig node = authority.issueCertificate(NODE, LOOPBACK, VALIDITY);
@@ -189,6 +223,24 @@ class MutualTlsTest {
                 authority.issueCertificate(
                     new Identity("../x", Role.READER, List.of()), List.of(), VALIDITY))
         .isInstanceOf(IllegalArgumentException.class);
+  }
+
+  private static void sendRecords(SSLEngine engine, Socket socket) throws IOException {
+    ByteBuffer records = ByteBuffer.allocate(4 * engine.getSession().getPacketBufferSize());
+    while (engine.wrap(ByteBuffer.allocate(0), records).bytesProduced() > 0) {
+      socket.getOutputStream().write(records.array(), 0, records.position());
+      records.clear();
+    }
+  }
+
+  /** A record starts with its type, its version and its length. */
+  private static void receiveRecord(SSLEngine engine, Socket socket) throws IOException {
+    byte[] header = socket.getInputStream().readNBytes(5);
+    byte[] body = socket.getInputStream().readNBytes(ByteBuffer.wrap(header).getShort(3));
+    engine.unwrap(
+        ByteBuffer.allocate(header.length + body.length).put(header).put(body).flip(),
+        ByteBuffer.allocate(engine.getSession().getApplicationBufferSize()));
+    engine.getDelegatedTask().run();
   }
 
   private static TlsConfig issueWriter(CertificateAuthority issuer) throws Exception {

@@ -1,5 +1,6 @@
 package io.revmirror.protocol.runtime;
 
+import java.security.GeneralSecurityException;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -48,6 +49,7 @@ import org.slf4j.LoggerFactory;
 final class NettyConnection implements Connection {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyConnection.class);
   private static final long HELLO_TIMEOUT_SECONDS = 30;
+  private static final String CIPHER_SUITE_BEFORE_HANDSHAKE = "SSL_NULL_WITH_NULL_NULL";
   private static final long PARTIAL_MESSAGE_INTERVAL_NANOS = SECONDS.toNanos(1);
 
   /** By default the kernel keeps the connection of a machine that lost power for two hours. */
@@ -395,6 +397,16 @@ final class NettyConnection implements Connection {
     }
   }
 
+  /** The JDK cannot decrypt the alert of a client that closes before it has read ServerHello. */
+  private static boolean isCancellation(Throwable failure) {
+    return failure.getCause() instanceof GeneralSecurityException cause
+        && String.valueOf(cause.getMessage()).endsWith("user_canceled");
+  }
+
+  private static IOException createCancellation() {
+    return new IOException("the other side has closed during the TLS handshake");
+  }
+
   /** Netty appends a hex dump of the input to some messages. */
   private static String abbreviateMessage(Throwable cause) {
     return "%.200s".formatted(cause.getMessage());
@@ -418,6 +430,11 @@ final class NettyConnection implements Connection {
       if (event instanceof SslHandshakeCompletionEvent handshake) {
         if (handshake.isSuccess()) {
           SSLSession session = context.pipeline().get(SslHandler.class).engine().getSession();
+          if (session.getCipherSuite().equals(CIPHER_SUITE_BEFORE_HANDSHAKE)) {
+            // Netty reports success also if the other side's close_notify ends the handshake.
+            closeWithCause(createCancellation());
+            return;
+          }
           Identity remoteIdentity = CertificateIdentity.fromSession(session);
           // Node certificates tend to expire together, which must not stop the cluster at once.
           if (!remoteIdentity.hasRole(Role.NODE)) {
@@ -425,7 +442,7 @@ final class NettyConnection implements Connection {
           }
           openConnection(remoteIdentity);
         } else {
-          closeWithCause(handshake.cause());
+          closeWithCause(isCancellation(handshake.cause()) ? createCancellation() : handshake.cause());
         }
       }
     }
