@@ -1,6 +1,5 @@
 package io.revmirror.protocol.runtime;
 
-import java.security.GeneralSecurityException;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -24,6 +23,7 @@ import io.revmirror.protocol.wire.Frame;
 import io.revmirror.protocol.wire.FrameCodec;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.security.GeneralSecurityException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -31,6 +31,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +50,6 @@ import org.slf4j.LoggerFactory;
 final class NettyConnection implements Connection {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyConnection.class);
   private static final long HELLO_TIMEOUT_SECONDS = 30;
-  private static final String CIPHER_SUITE_BEFORE_HANDSHAKE = "SSL_NULL_WITH_NULL_NULL";
   private static final long PARTIAL_MESSAGE_INTERVAL_NANOS = SECONDS.toNanos(1);
 
   /** By default the kernel keeps the connection of a machine that lost power for two hours. */
@@ -429,8 +429,9 @@ final class NettyConnection implements Connection {
         throws SSLException {
       if (event instanceof SslHandshakeCompletionEvent handshake) {
         if (handshake.isSuccess()) {
-          SSLSession session = context.pipeline().get(SslHandler.class).engine().getSession();
-          if (session.getCipherSuite().equals(CIPHER_SUITE_BEFORE_HANDSHAKE)) {
+          SSLEngine engine = context.pipeline().get(SslHandler.class).engine();
+          SSLSession session = engine.getSession();
+          if (engine.isInboundDone()) {
             // Netty reports success also if the other side's close_notify ends the handshake.
             closeWithCause(createCancellation());
             return;
@@ -442,7 +443,8 @@ final class NettyConnection implements Connection {
           }
           openConnection(remoteIdentity);
         } else {
-          closeWithCause(isCancellation(handshake.cause()) ? createCancellation() : handshake.cause());
+          closeWithCause(
+              isCancellation(handshake.cause()) ? createCancellation() : handshake.cause());
         }
       }
     }

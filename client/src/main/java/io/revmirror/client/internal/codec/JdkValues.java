@@ -1,8 +1,5 @@
 package io.revmirror.client.internal.codec;
 
-import java.util.concurrent.PriorityBlockingQueue;
-import java.util.PriorityQueue;
-import java.time.zone.ZoneRules;
 import java.math.BigDecimal;
 import java.net.URL;
 import java.time.Duration;
@@ -13,7 +10,7 @@ import java.time.OffsetDateTime;
 import java.time.OffsetTime;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
-import java.time.temporal.ChronoUnit;
+import java.time.zone.ZoneRules;
 import java.util.Calendar;
 import java.util.Collection;
 import java.util.Comparator;
@@ -25,14 +22,15 @@ import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.PriorityQueue;
 import java.util.SortedSet;
 import java.util.Spliterator;
 import java.util.TimeZone;
 import java.util.UUID;
+import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Compares instances of the JDK's classes, whose fields cannot be opened. */
@@ -75,9 +73,7 @@ final class JdkValues {
         || value instanceof Map;
   }
 
-  /**
-   * Returns whether {@code actual} equals {@code expected}, or is the same number or time.
-   */
+  /** Returns whether {@code actual} equals {@code expected}, or is the same number or time. */
   static boolean isEquivalent(Object expected, Object actual) {
     if (expected instanceof URL) {
       return actual instanceof URL && haveEqualText(expected, actual); // URL.equals resolves hosts.

@@ -1,11 +1,11 @@
 package io.revmirror.client.internal.codec;
 
-import java.util.function.Consumer;
 import io.revmirror.client.internal.codec.decoder.MapperInspector;
 import java.io.IOException;
 import java.lang.reflect.Member;
 import java.lang.reflect.Type;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

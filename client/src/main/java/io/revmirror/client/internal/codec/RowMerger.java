@@ -1,14 +1,14 @@
 package io.revmirror.client.internal.codec;
 
-import java.util.regex.Pattern;
-import java.util.SequencedSet;
-import java.util.Set;
 import io.revmirror.client.internal.codec.JsonTree.ObjectTree;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.regex.Pattern;
 
 /** Merges the value of one put into its stored row, with {@link JsonMerge}. */
 final class RowMerger {

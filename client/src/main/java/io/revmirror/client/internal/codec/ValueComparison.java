@@ -1,8 +1,5 @@
 package io.revmirror.client.internal.codec;
 
-import java.util.SequencedSet;
-import java.util.concurrent.PriorityBlockingQueue;
-import java.util.PriorityQueue;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import java.io.IOException;
 import java.lang.reflect.Array;
@@ -18,9 +15,12 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.SequencedCollection;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.PriorityBlockingQueue;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

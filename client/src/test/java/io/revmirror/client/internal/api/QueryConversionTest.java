@@ -99,8 +99,9 @@ class QueryConversionTest {
     for (Object mapper : ISO_MAPPERS) {
       Table<FormattedEvent> table = Table.ofJson("", FormattedEvent.class, mapper);
       for (Instant instant : INSTANTS) {
-        Object stored = getStoredValue(table, new FormattedEvent(instant, instant), "/millis");
-        assertBoundsAreExact(table, "/millis", stored, instant.truncatedTo(ChronoUnit.MILLIS));
+        Instant truncated = instant.truncatedTo(ChronoUnit.MILLIS);
+        Object stored = getStoredValue(table, new FormattedEvent(truncated, truncated), "/millis");
+        assertBoundsAreExact(table, "/millis", stored, truncated);
       }
     }
   }

@@ -1,10 +1,5 @@
 package io.revmirror.client.internal.codec;
 
-import java.util.HashSet;
-import java.util.concurrent.TimeUnit;
-import java.util.Queue;
-import java.util.PriorityQueue;
-import java.util.LinkedHashSet;
 import static io.revmirror.client.internal.codec.TestCodecs.createCodec;
 import static io.revmirror.client.internal.codec.TestCodecs.mergeRow;
 import static io.revmirror.client.internal.codec.TestCodecs.updateRow;
@@ -16,14 +11,19 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -190,7 +190,8 @@ class CollectionOrderTest {
     assertThat(codec.decode(codec.encode(value)).users()).containsExactly("c", "a", "b");
     assertThat(mergeRow(codec, "{'users':['a','b','c'],'x':1}", value))
         .isEqualTo("{'users':['c','a','b'],'x':1}");
-    DenyBean bean = TestCodecs.readRow(createCodec(version, DenyBean.class), "{'users':['c','a','b']}");
+    DenyBean bean =
+        TestCodecs.readRow(createCodec(version, DenyBean.class), "{'users':['c','a','b']}");
     assertThat(bean.users).containsExactly("c", "a", "b");
   }
 

@@ -1,6 +1,5 @@
 package io.revmirror.client.internal.codec.jackson2;
 
-import java.util.function.Consumer;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.util.JsonGeneratorDelegate;
 import com.fasterxml.jackson.databind.AnnotationIntrospector;
@@ -40,6 +39,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -74,7 +74,8 @@ public final class Jackson2Binding<T> implements JsonBinding<T> {
 
   @Override
   public JsonBinding<T> withBeanCheck(Consumer<Class<?>> beanCheck) {
-    return new Jackson2Binding<>(valueType, mapper, Jackson2RowMapper.createMapper(mapper, beanCheck));
+    return new Jackson2Binding<>(
+        valueType, mapper, Jackson2RowMapper.createMapper(mapper, beanCheck));
   }
 
   @Override

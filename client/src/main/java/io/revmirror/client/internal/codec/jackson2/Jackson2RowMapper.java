@@ -21,7 +21,8 @@ final class Jackson2RowMapper {
   /** Returns a mapper with the other settings of {@code mapper}, which it leaves unchanged. */
   static ObjectMapper createMapper(ObjectMapper mapper, Consumer<Class<?>> beanCheck) {
     // Unlike ObjectMapper.copy, this works for any subclass of the mapper.
-    ObjectMapper rowMapper = new ObjectMapper(
+    ObjectMapper rowMapper =
+        new ObjectMapper(
             mapper.getFactory().copy(),
             null,
             ((DefaultDeserializationContext) mapper.getDeserializationContext()).copy());

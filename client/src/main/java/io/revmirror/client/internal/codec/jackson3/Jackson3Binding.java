@@ -1,6 +1,5 @@
 package io.revmirror.client.internal.codec.jackson3;
 
-import java.util.function.Consumer;
 import io.revmirror.client.internal.codec.ClassDescription;
 import io.revmirror.client.internal.codec.ClassDescription.Property;
 import io.revmirror.client.internal.codec.Inclusion;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -76,7 +76,8 @@ public final class Jackson3Binding<T> implements JsonBinding<T> {
 
   @Override
   public JsonBinding<T> withBeanCheck(Consumer<Class<?>> beanCheck) {
-    return new Jackson3Binding<>(valueType, mapper, Jackson3RowMapper.createMapper(mapper, beanCheck));
+    return new Jackson3Binding<>(
+        valueType, mapper, Jackson3RowMapper.createMapper(mapper, beanCheck));
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.revmirror.client.internal.codec.jackson3;
 
-import tools.jackson.databind.deser.ValueInstantiators;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.function.Consumer;
@@ -11,6 +10,7 @@ import tools.jackson.databind.ObjectMapper;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.deser.ValueDeserializerModifier;
 import tools.jackson.databind.deser.ValueInstantiator;
+import tools.jackson.databind.deser.ValueInstantiators;
 import tools.jackson.databind.deser.bean.BeanDeserializerBase;
 import tools.jackson.databind.module.SimpleModule;
 
