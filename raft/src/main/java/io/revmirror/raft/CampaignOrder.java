@@ -16,13 +16,13 @@ final class CampaignOrder {
     return slowIds.contains(id);
   }
 
-  /** Returns the number of members before {@code nodeId}, other than {@code excludedId}. */
+  /** Counts the members before {@code nodeId}, other than replicas and {@code excludedId}. */
   int getRank(Membership membership, int nodeId, int excludedId) {
     int rank = 0;
     for (Member member : membership.members()) {
       int id = member.id();
       boolean isEarlier = isSlow(id) == isSlow(nodeId) ? id < nodeId : isSlow(nodeId);
-      if (isEarlier && id != excludedId) {
+      if (isEarlier && id != excludedId && !member.isReplica()) {
         rank++;
       }
     }

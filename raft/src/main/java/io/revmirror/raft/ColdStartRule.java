@@ -12,7 +12,8 @@ import java.util.TreeSet;
  * <p>Every committed entry and every elected term is on a majority of disks, so it is still on one
  * if only a minority are old or damaged. Nobody can tell which, so every member must vote. Learners
  * and the nodes in any respondent's configuration must too: the candidate's membership may come
- * from an old disk, and they may have become voters since.
+ * from an old disk, and they may have become voters since. Replicas cannot have, and no commit or
+ * election has counted them.
  */
 final class ColdStartRule {
   private final int nodeId;
@@ -26,7 +27,13 @@ final class ColdStartRule {
   NavigableSet<Integer> getRequiredIds(Ballot ballot, Membership membership) {
     NavigableSet<Integer> ids = new TreeSet<>(ballot.getConfiguredIds());
     membership.removedIds().forEach(ids::remove);
-    membership.members().forEach(member -> ids.add(member.id()));
+    for (Member member : membership.members()) {
+      switch (member.kind()) {
+        case LEARNER, VOTER -> ids.add(member.id());
+        case REPLICA -> ids.remove(member.id());
+        case PENDING_REPLICA -> {}
+      }
+    }
     if (membership.leavingId() != Member.NONE) {
       ids.add(membership.leavingId());
     }

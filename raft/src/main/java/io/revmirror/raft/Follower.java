@@ -16,7 +16,7 @@ import io.revmirror.raft.model.Membership;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node that copies the leader's log: a voter, a learner or a recovering node.
+ * A node that copies the leader's log: a voter, a learner, a replica or a recovering node.
  *
  * <p>It acknowledges only entries that it has matched against this leader's log and synced.
  * Heartbeats are answered without waiting for the disk. It never assumes that its committed entries
@@ -162,7 +162,10 @@ final class Follower implements Role {
 
   @Override
   public Role flush() {
-    if (isCampaignDue()) {
+    if (context.isReplica()) {
+      // Others learn of the loss by campaigning. Clients must not wait at a node that is cut off.
+      leaderId = context.getNowNanos() > leaderDeadlineNanos ? Member.NONE : leaderId;
+    } else if (isCampaignDue()) {
       return new Candidate(context, VoteKind.PRE_VOTE, new Ballot()).flush();
     }
     if (leaderId != Member.NONE) {

@@ -18,13 +18,16 @@ final class FollowerSet {
     this.context = context;
   }
 
-  /** Follows the latest membership. Call it right after appending an entry. */
+  /**
+   * Follows the latest membership. Call it right after appending an entry. A pending replica gets
+   * no entries, so a node whose own log lists it as a replica knows that the addition is committed.
+   */
   void updateMembers() {
     Membership membership = context.getMembership();
     long probeIndex = context.log().getLastIndex() - 1;
     progressById.keySet().removeIf(id -> membership.findMember(id) == null);
     for (Member member : membership.members()) {
-      if (member.id() != context.getNodeId()) {
+      if (member.id() != context.getNodeId() && member.kind() != Member.Kind.PENDING_REPLICA) {
         progressById.computeIfAbsent(
             member.id(), id -> new FollowerProgress(context, id, probeIndex));
       }
@@ -65,11 +68,14 @@ final class FollowerSet {
                     : followerValue.applyAsLong(Objects.requireNonNull(progressById.get(id))));
   }
 
-  /** Returns an index through which every follower has the log. */
+  /** Returns an index through which every follower has the log, except unhealthy replicas. */
   long getMinMatchIndex() {
     long minIndex = Long.MAX_VALUE;
-    for (FollowerProgress progress : progressById.values()) {
-      minIndex = Math.min(minIndex, progress.getQuorumMatchIndex());
+    for (Map.Entry<Integer, FollowerProgress> follower : progressById.entrySet()) {
+      int id = follower.getKey();
+      if (!context.getMembership().isReplica(id) || isHealthy(id)) {
+        minIndex = Math.min(minIndex, follower.getValue().getQuorumMatchIndex());
+      }
     }
     return minIndex;
   }

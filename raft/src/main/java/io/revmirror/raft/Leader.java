@@ -131,7 +131,7 @@ final class Leader implements Role {
       return resign();
     }
     advanceCommitIndex();
-    recordCommittedRemoval();
+    recordCommittedChange();
     recordAnnouncements();
     followers.appendDueBarriers(this);
     confirmReads();
@@ -174,10 +174,20 @@ final class Leader implements Role {
   }
 
   /** The commit index is not persisted, so a second entry tells a cold start about the commit. */
-  private void recordCommittedRemoval() {
+  private void recordCommittedChange() {
+    if (!log.isMembershipCommitted()) {
+      return;
+    }
     Membership membership = log.getMembership();
-    if (membership.leavingId() != Member.NONE && log.isMembershipCommitted()) {
+    if (membership.leavingId() != Member.NONE) {
       appendMembership(membership.withRemovalCommitted());
+      return;
+    }
+    for (Member member : membership.members()) {
+      if (member.kind() == Member.Kind.PENDING_REPLICA) {
+        appendMembership(membership.withMember(member.withKind(Member.Kind.REPLICA)));
+        return;
+      }
     }
   }
 

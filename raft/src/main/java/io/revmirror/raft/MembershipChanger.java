@@ -13,6 +13,9 @@ import java.util.function.IntPredicate;
  * each take one step from the same membership and end with disjoint majorities.
  */
 final class MembershipChanger {
+  /** The leader sends every entry to each replica, and every voter sends each a sync notice. */
+  private static final int MAX_REPLICA_COUNT = 16;
+
   private final RaftContext context;
   private final Leader leader;
 
@@ -22,14 +25,10 @@ final class MembershipChanger {
   }
 
   long addLearner(int id, String address) {
+    requireUnusedId(id);
     Membership membership = context.getMembership();
-    if (id <= 0 || membership.findMember(id) != null || membership.removedIds().contains(id)) {
-      throw new RefusedException(
-          RefusedException.Reason.INVALID_ARGUMENT,
-          "id " + id + " must be positive and not that of a current or removed member");
-    }
     List<Integer> learnerIds =
-        membership.members().stream().filter(member -> !member.voter()).map(Member::id).toList();
+        membership.members().stream().filter(Member::isLearner).map(Member::id).toList();
     if (!learnerIds.isEmpty()) {
       // The PossibleVoterRule disregards only one, so a second would cost a tolerated failure.
       throw new RefusedException(
@@ -40,18 +39,40 @@ final class MembershipChanger {
     return proposeMembership(membership.withMember(new Member(id, address, false)));
   }
 
+  long addReplica(int id, String address) {
+    requireUnusedId(id);
+    Membership membership = context.getMembership();
+    if (!membership.isUpgraded()) {
+      throw new RefusedException(
+          RefusedException.Reason.INVALID_ARGUMENT,
+          "replicas need every node to run 0.6.0; finish the upgrade before adding node " + id);
+    }
+    if (membership.members().stream().filter(Member::isReplica).count() >= MAX_REPLICA_COUNT) {
+      throw new RefusedException(
+          RefusedException.Reason.INVALID_ARGUMENT,
+          "a cluster may have %d replicas; remove one before adding node %d"
+              .formatted(MAX_REPLICA_COUNT, id));
+    }
+    return proposeMembership(
+        membership.withMember(new Member(id, address, Member.Kind.PENDING_REPLICA)));
+  }
+
   long promoteLearner(int id) {
     Member member = requireMember(id);
-    if (member.voter()) {
+    if (!member.isLearner()) {
       throw new RefusedException(
-          RefusedException.Reason.INVALID_ARGUMENT, "node " + id + " is already a voter");
+          RefusedException.Reason.INVALID_ARGUMENT,
+          "node "
+              + id
+              + (member.voter() ? " is already a voter" : " is a replica and cannot vote"));
     }
     if (!leader.getFollowers().isHealthy(id)) {
       throw new RefusedException(
           RefusedException.Reason.NOT_READY,
           "learner " + id + " is unreachable or has not caught up");
     }
-    return proposeMembership(context.getMembership().withMember(member.asVoter()));
+    return proposeMembership(
+        context.getMembership().withMember(member.withKind(Member.Kind.VOTER)));
   }
 
   long removeMember(int id) {
@@ -70,6 +91,15 @@ final class MembershipChanger {
             .mapToInt(Member::id)
             .allMatch(runsCurrentVersion.or(id -> id == context.getNodeId()))) {
       leader.appendMembership(membership.withUpgraded(true));
+    }
+  }
+
+  private void requireUnusedId(int id) {
+    Membership membership = context.getMembership();
+    if (id <= 0 || membership.findMember(id) != null || membership.removedIds().contains(id)) {
+      throw new RefusedException(
+          RefusedException.Reason.INVALID_ARGUMENT,
+          "id " + id + " must be positive and not that of a current or removed member");
     }
   }
 

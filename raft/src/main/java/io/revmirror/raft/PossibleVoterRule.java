@@ -36,7 +36,7 @@ public final class PossibleVoterRule {
       if (preVotes.hasGrant(id) || membership.isVoter(id) || id == membership.leavingId()) {
         continue;
       }
-      if (membership.findMember(id) != null) {
+      if (membership.findMember(id) != null && !membership.isReplica(id)) {
         learnerCount++;
       } else if (voterCount > 1 || preVotes.hasResponse(id) || !connectionRefusedIds.contains(id)) {
         unknownCount++;

@@ -67,6 +67,10 @@ record RaftContext(
     return log.getMembership();
   }
 
+  boolean isReplica() {
+    return getMembership().isReplica(getNodeId());
+  }
+
   /**
    * Returns whether a log that ends at {@code lastPosition} has reached this cluster's founding.
    */
@@ -101,7 +105,8 @@ record RaftContext(
    * @return whether the disk state changed
    */
   boolean checkLineage(int peerId, LogPosition lastPosition, long loggedIncarnation) {
-    boolean supersedes = isSupersededBy(lastPosition, loggedIncarnation);
+    boolean supersedes =
+        !getMembership().isReplica(peerId) && isSupersededBy(lastPosition, loggedIncarnation);
     lineage.setReport(peerId, supersedes);
     if (!supersedes || !lineage.hasEnoughReports(state.isVerified(), getMembership())) {
       return false;

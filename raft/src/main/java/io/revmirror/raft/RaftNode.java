@@ -92,6 +92,10 @@ public final class RaftNode {
       refuseLeader(senderId, request.term());
       return;
     }
+    if (message instanceof VoteRequest request && context.isReplica()) {
+      context.outbox().send(senderId, VoteRequestHandler.createReplicaResponse(context, request));
+      return;
+    }
     observeTerm(message.term());
     if (message instanceof ReadIndexRequest read) {
       readRequesters.recordRequest(read.nonce());
@@ -300,6 +304,11 @@ public final class RaftNode {
     return new MembershipChanger(context, requireLeader()).addLearner(id, address);
   }
 
+  /** Adds a replica, which is pending until the entry after the returned index. */
+  public long addReplica(int id, String address) {
+    return new MembershipChanger(context, requireLeader()).addReplica(id, address);
+  }
+
   /**
    * On a leader, sets {@link Membership#isUpgraded} once {@code runsCurrentVersion} holds for every
    * other member and a membership change is possible. Call it periodically.
@@ -484,7 +493,7 @@ public final class RaftNode {
       return RaftStatus.Role.LEADER;
     }
     if (!getMembership().isVoter(context.getNodeId())) {
-      return RaftStatus.Role.LEARNER;
+      return context.isReplica() ? RaftStatus.Role.REPLICA : RaftStatus.Role.LEARNER;
     }
     return role instanceof Candidate ? RaftStatus.Role.CANDIDATE : RaftStatus.Role.FOLLOWER;
   }

@@ -29,6 +29,7 @@ public record RaftStatus(
     CANDIDATE,
     FOLLOWER,
     LEARNER,
+    REPLICA,
     RECOVERING
   }
 

@@ -4,6 +4,8 @@ import io.revmirror.raft.message.VoteKind;
 import io.revmirror.raft.message.VoteRequest;
 import io.revmirror.raft.message.VoteResponse;
 import io.revmirror.raft.model.Member;
+import io.revmirror.raft.model.Membership;
+import java.util.List;
 
 /** Decides on vote requests, in every role. */
 final class VoteRequestHandler {
@@ -52,9 +54,24 @@ final class VoteRequestHandler {
     Member member = context.getMembership().findMember(context.getNodeId());
     return request.kind() == VoteKind.PRE_VOTE
         && member != null
-        && !member.voter()
+        && member.isLearner()
         && context.coldStart().isBlockedByUnreachableNode()
         && context.log().hasSameMembershipSince(request.lastPosition());
+  }
+
+  /**
+   * A candidate asks a replica only if its own log lacks the addition, and must then presume a
+   * voter. The grant ends that presumption and counts toward no majority, so it is unconditional,
+   * changes no state and names no incarnation.
+   */
+  static VoteResponse createReplicaResponse(RaftContext context, VoteRequest request) {
+    return new VoteResponse(
+        request.term(),
+        request.nonce(),
+        true,
+        Membership.NO_INCARNATION,
+        context.state().getDiskState(),
+        List.of());
   }
 
   static VoteResponse createResponse(RaftContext context, long nonce, boolean granted) {

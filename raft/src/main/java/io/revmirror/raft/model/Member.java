@@ -8,10 +8,23 @@ import java.util.stream.Stream;
  *
  * @param id a positive number
  * @param address opaque to the core
- * @param voter false for a learner, which receives the log but counts toward no majority
  * @param announcedAddresses the last addresses that the node has announced to a leader as its own
  */
-public record Member(int id, String address, boolean voter, List<String> announcedAddresses) {
+public record Member(int id, String address, Kind kind, List<String> announcedAddresses) {
+  /** What a member may do. The ordinals are stored, so constants may only be appended. */
+  public enum Kind {
+    /** Receives the log but counts toward no majority. It may be promoted. */
+    LEARNER,
+    VOTER,
+    /**
+     * A replica whose addition may never commit, so that another leader could still make its id a
+     * voter. Elections treat it as an unknown node, and it receives no entries.
+     */
+    PENDING_REPLICA,
+    /** Receives the log, and was never and will never be a voter. Elections disregard it. */
+    REPLICA
+  }
+
   /** The id that stands for no node. */
   public static final int NONE = 0;
 
@@ -25,11 +38,28 @@ public record Member(int id, String address, boolean voter, List<String> announc
   }
 
   public Member(int id, String address, boolean voter) {
-    this(id, address, voter, List.of());
+    this(id, address, voter ? Kind.VOTER : Kind.LEARNER);
   }
 
-  public Member asVoter() {
-    return new Member(id, address, true, announcedAddresses);
+  public Member(int id, String address, Kind kind) {
+    this(id, address, kind, List.of());
+  }
+
+  public boolean voter() {
+    return kind == Kind.VOTER;
+  }
+
+  public boolean isLearner() {
+    return kind == Kind.LEARNER;
+  }
+
+  /** Includes a {@link Kind#PENDING_REPLICA}. */
+  public boolean isReplica() {
+    return kind == Kind.PENDING_REPLICA || kind == Kind.REPLICA;
+  }
+
+  public Member withKind(Kind newKind) {
+    return new Member(id, address, newKind, announcedAddresses);
   }
 
   public Member withAnnouncedAddress(String announcedAddress) {
@@ -37,7 +67,7 @@ public record Member(int id, String address, boolean voter, List<String> announc
     return new Member(
         id,
         address,
-        voter,
+        kind,
         Stream.concat(announcedAddresses.stream().skip(droppedCount), Stream.of(announcedAddress))
             .toList());
   }

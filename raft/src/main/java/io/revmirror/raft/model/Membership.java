@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,6 +99,12 @@ public record Membership(
     return member != null && member.voter();
   }
 
+  /** Includes a {@link Member.Kind#PENDING_REPLICA}. */
+  public boolean isReplica(int id) {
+    Member member = findMember(id);
+    return member != null && member.isReplica();
+  }
+
   public boolean hasIncarnation(int id, long incarnation) {
     Long recorded = incarnationsById.get(id);
     return recorded != null && recorded == incarnation;
@@ -162,11 +169,12 @@ public record Membership(
         vouchedLog);
   }
 
+  /** No election needs a replica, so its removal takes one entry instead of two. */
   public Membership withoutMember(int id) {
     return new Membership(
         getMembersExcept(id),
-        id,
-        removedIds,
+        isReplica(id) ? leavingId : id,
+        isReplica(id) ? Stream.concat(removedIds.stream(), Stream.of(id)).toList() : removedIds,
         incarnationsById,
         formatVersion,
         revokedNames,
@@ -273,6 +281,7 @@ public record Membership(
   }
 
   /** Returns the payload of a {@link EntryType#MEMBERSHIP} entry; snapshots store the same. */
+  @SuppressWarnings("EnumOrdinal") // The format stores it.
   public byte[] encode() {
     int maxMemberBytes =
         members.stream()
@@ -297,7 +306,7 @@ public record Membership(
     buffer.put((byte) formatVersion).putInt(members.size());
     for (Member member : members) {
       writeString(buffer.putInt(member.id()), member.address());
-      buffer.put((byte) (member.voter() ? 1 : 0));
+      buffer.put((byte) member.kind().ordinal());
       if (isUpgraded()) {
         writeStrings(buffer, member.announcedAddresses());
       }
@@ -332,7 +341,7 @@ public record Membership(
             new Member(
                 id,
                 readString(buffer),
-                buffer.get() != 0,
+                readKind(buffer),
                 version > FORMAT_VERSION_OF_0_5_0 ? readStrings(buffer) : List.of()));
       }
       int leavingId = buffer.getInt();
@@ -353,6 +362,15 @@ public record Membership(
       throw new IllegalArgumentException(
           "membership of " + bytes.length + " bytes is truncated", e);
     }
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The format stores it.
+  private static Member.Kind readKind(ByteBuffer buffer) {
+    int ordinal = Byte.toUnsignedInt(buffer.get());
+    if (ordinal >= Member.Kind.values().length) {
+      throw new IllegalArgumentException("membership has the unknown member kind " + ordinal);
+    }
+    return Member.Kind.values()[ordinal];
   }
 
   private static Map<Integer, Long> readIncarnations(ByteBuffer buffer) {

@@ -64,7 +64,8 @@ public final class Cluster {
         new DurableCommits(this),
         new LinearizableReads(),
         new VerifiedNodesAreCurrent(),
-        new VerifiedQuorums());
+        new VerifiedQuorums(),
+        new PassiveReplicas());
     LogWrite initialWrite = LogWrite.createInitial(membership);
     for (int count = 0; count < voterCount + learnerCount; count++) {
       SimulatedStorage storage = addEmptyNode().storage;
@@ -147,6 +148,15 @@ public final class Cluster {
             leader.getStatus().followers().stream()
                 .anyMatch(follower -> follower.id() == node.getId() && follower.verified()));
     commitCommand();
+    return node;
+  }
+
+  /** Starts a new node, adds it as a replica and waits until it is verified and current. */
+  public SimulatedNode addReplica() {
+    SimulatedNode node = addEmptyNode();
+    node.start();
+    waitForLeader().getRaft().addReplica(node.getId(), "node-" + node.getId());
+    waitForConvergence();
     return node;
   }
 

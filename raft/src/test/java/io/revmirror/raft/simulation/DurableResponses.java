@@ -7,10 +7,14 @@ import io.revmirror.raft.message.VoteKind;
 import io.revmirror.raft.message.VoteRequest;
 import io.revmirror.raft.message.VoteResponse;
 import io.revmirror.raft.model.HardState;
+import io.revmirror.raft.model.Membership;
 import java.util.HashSet;
 import java.util.Set;
 
-/** A vote or an acknowledgement leaves a node only after what it reports is synced. */
+/**
+ * A vote or an acknowledgement leaves a node only after what it reports is synced. A replica's
+ * grant, which names no incarnation, is no vote.
+ */
 final class DurableResponses implements Invariant {
   private final Set<Long> preVoteNonces = new HashSet<>();
 
@@ -21,7 +25,10 @@ final class DurableResponses implements Invariant {
       switch (outbound.message()) {
         case VoteRequest request when request.kind() == VoteKind.PRE_VOTE ->
             preVoteNonces.add(request.nonce());
-        case VoteResponse vote when vote.granted() && !preVoteNonces.contains(vote.nonce()) -> {
+        case VoteResponse vote
+            when vote.granted()
+                && vote.incarnation() != Membership.NO_INCARNATION
+                && !preVoteNonces.contains(vote.nonce()) -> {
           HardState synced = disk.hardState;
           boolean durable =
               synced.term() > vote.term()

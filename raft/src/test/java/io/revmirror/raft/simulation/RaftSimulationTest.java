@@ -24,6 +24,11 @@ class RaftSimulationTest {
   }
 
   @Test
+  void keepsInvariantsWithReplicas() {
+    runSeeds(seed -> new RandomRun(seed).enableReplicas().run());
+  }
+
+  @Test
   void keepsItsHistoryBesideDisksOfAClone() {
     runSeeds(seed -> new ClonedDiskRun(seed).run());
   }

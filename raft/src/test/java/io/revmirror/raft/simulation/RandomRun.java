@@ -33,6 +33,7 @@ final class RandomRun {
   private final Map<Integer, List<DiskImage>> imagesById = new HashMap<>();
 
   private boolean faultsEnabled = true;
+  private boolean hasReplicas;
 
   RandomRun(long seed) {
     this(
@@ -66,6 +67,20 @@ final class RandomRun {
           Collections.nCopies(random.nextBoolean() ? 0 : 1 << random.nextInt(4), fault));
     }
     enabledFaults.add(node -> cluster.getNetwork().isolateNode(node.getId()));
+  }
+
+  /** Starts with up to two replicas, and adds more under faults, also with ids of learners. */
+  RandomRun enableReplicas() {
+    hasReplicas = true;
+    enabledFaults.add(node -> runOnLeaders(raft -> changeMembership(raft, node)));
+    cluster.waitForConvergence();
+    cluster.getNodes().forEach(this::saveImage);
+    for (int count = random.nextInt(3);
+        count > 0 && cluster.getNodes().size() < MAX_NODE_COUNT;
+        count--) {
+      cluster.addReplica();
+    }
+    return this;
   }
 
   private static void startTakeover(SimulatedNode node) {
@@ -275,9 +290,11 @@ final class RandomRun {
       id = cluster.addEmptyNode().getId();
     }
     Member member = membership.findMember(id);
-    if (member == null) {
+    if (member == null && hasReplicas && random.nextBoolean()) {
+      raft.addReplica(id, "node-" + id);
+    } else if (member == null) {
       raft.addLearner(id, "node-" + id);
-    } else if (!member.voter()) {
+    } else if (member.isLearner()) {
       if (cluster.faultBudget.allowsMembership(
           membership.withMember(new Member(id, member.address(), true)))) {
         raft.promoteLearner(id);
