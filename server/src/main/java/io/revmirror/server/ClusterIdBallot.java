@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A cluster whose members are all configured here, at the same endpoints, needs fewer. This node
  * counts for it if it is one of them. Peers that are empty too abstain, and so do unreachable
  * non-members once an operator has added this node as a learner. That lets a cluster grow from one
- * node, or replace most disks.
+ * node, or replace most disks. A cluster's replicas count neither for nor against it.
  */
 final class ClusterIdBallot {
   private final int nodeId;
@@ -54,6 +54,9 @@ final class ClusterIdBallot {
     Topology topology = candidate.topology();
     int margin = isConfigured(topology) && topology.findMember(nodeId) != null ? 1 : 0;
     for (int peerId : configuredEndpoints.keySet()) {
+      if (topology.isReplica(peerId)) {
+        continue;
+      }
       Welcome welcome = welcomesByPeer.get(peerId);
       if (welcome != null) {
         margin +=
@@ -77,6 +80,7 @@ final class ClusterIdBallot {
   private boolean isConfigured(Topology topology) {
     return !topology.members().isEmpty()
         && topology.members().stream()
+            .filter(member -> !member.isReplica())
             .allMatch(member -> member.endpoint().equals(configuredEndpoints.get(member.id())));
   }
 

@@ -98,12 +98,12 @@ final class NodeInstance {
     return raft != null && !coreLoop.isStopped() && raft.getReadBarrier().isCurrent();
   }
 
-  boolean isVoter() {
+  boolean isVoterOrReplica() {
     if (raft == null) {
       return false;
     }
     var member = raft.getTopology().findMember(raft.getContext().getNodeId());
-    return member != null && member.voter();
+    return member != null && (member.voter() || member.isReplica());
   }
 
   boolean isLeader() {

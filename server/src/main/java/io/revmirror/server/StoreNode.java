@@ -127,9 +127,9 @@ public final class StoreNode implements AutoCloseable {
     return run.instance().isReady();
   }
 
-  /** Returns whether the node's latest membership lists it as a voter. */
-  public boolean isVoter() {
-    return run.instance().isVoter();
+  /** Returns whether the node's latest membership lists it as a voter or a replica. */
+  public boolean isVoterOrReplica() {
+    return run.instance().isVoterOrReplica();
   }
 
   /** Returns whether the node leads and accepts commits. */

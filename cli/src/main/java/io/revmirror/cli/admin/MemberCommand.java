@@ -1,5 +1,6 @@
 package io.revmirror.cli.admin;
 
+import io.revmirror.cli.command.UsageException;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.cluster.Member;
@@ -36,25 +37,41 @@ final class MemberCommand {
 
     @Option(
         names = "--learner",
-        description = "Keep it as a learner, which serves mirrors but does not vote.")
+        description = "Keep it as a learner, which a later `member add` promotes.")
     boolean isLearner;
+
+    @Option(
+        names = "--replica",
+        description = "Add it as a replica, which serves mirrors and reads, and can never vote.")
+    boolean isReplica;
 
     @Option(names = "--timeout", paramLabel = "SECONDS", description = "Default: ${DEFAULT-VALUE}.")
     int timeoutSeconds = 600;
 
     @Override
     void runWithClient(AdminClient admin) {
+      if (isLearner && isReplica) {
+        throw new UsageException("--learner and --replica exclude each other");
+      }
+      Member.Kind kind =
+          isReplica ? Member.Kind.REPLICA : isLearner ? Member.Kind.LEARNER : Member.Kind.VOTER;
       if (!isLearner) {
-        getErrorOutput().println("waiting for node " + nodeId + " to catch up as a learner");
+        getErrorOutput()
+            .println(
+                "waiting for node "
+                    + nodeId
+                    + " to catch up as a "
+                    + (isReplica ? "replica" : "learner"));
       }
       admin
-          .addMember(
-              new Member(requireNodeId(nodeId), endpoint, !isLearner), toTimeout(timeoutSeconds))
+          .addMember(new Member(requireNodeId(nodeId), endpoint, kind), toTimeout(timeoutSeconds))
           .join();
       printResult(
           Map.of("added_id", nodeId),
-          "added node %d as a %s; now %s"
-              .formatted(nodeId, isLearner ? "learner" : "voter", UPDATE_CONFIGURATION));
+          isReplica
+              ? "added node %d as a replica".formatted(nodeId)
+              : "added node %d as a %s; now %s"
+                  .formatted(nodeId, isLearner ? "learner" : "voter", UPDATE_CONFIGURATION));
     }
   }
 

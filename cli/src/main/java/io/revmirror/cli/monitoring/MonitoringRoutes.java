@@ -136,7 +136,7 @@ final class MonitoringRoutes {
   }
 
   private HttpReply createReadinessReply(boolean isReady, String cause) {
-    if (isReady && !node.isVoter()) {
+    if (isReady && !node.isVoterOrReplica()) {
       return HttpReply.ofText(HttpResponseStatus.SERVICE_UNAVAILABLE, "not a voter");
     }
     return isReady

@@ -140,6 +140,10 @@ final class NodeMetrics implements AutoCloseable {
         "is.recovering",
         "1 until the node has proved that its disk is current",
         status -> status.role() == NodeRole.RECOVERING ? 1 : 0);
+    registerGauge(
+        "is.replica",
+        "1 if the node is a replica, which never votes",
+        status -> status.topology().isReplica(status.nodeId()) ? 1 : 0);
     registerGauge("term", "Raft term", status -> status.topology().term());
     registerGauge("revision", "Applied revision", status -> status.replica().revision());
     registerGauge(

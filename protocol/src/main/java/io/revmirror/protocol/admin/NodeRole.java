@@ -14,7 +14,9 @@ public enum NodeRole {
   /** Is loading its checkpoint, or asking its peers for the cluster id. */
   STARTING,
   /** Did not answer. */
-  UNREACHABLE;
+  UNREACHABLE,
+  /** Receives the log and serves mirrors and reads, but never votes. */
+  REPLICA;
 
   /** Returns the name in lower case. */
   public String getLabel() {

@@ -108,10 +108,13 @@ public record NodeStatus(
   public void writeTo(ByteWriter writer, WireVersion version) {
     writer.writeUuid(clusterId);
     writer.writeVarInt(nodeId);
-    writer.writeEnum(role);
+    writer.writeEnum(
+        role == NodeRole.REPLICA && !version.isAtLeast(WireVersion.V0_6_0)
+            ? NodeRole.LEARNER
+            : role);
     writer.writeBoolean(ready);
     writer.writeString(detail);
-    topology.writeTo(writer);
+    topology.writeTo(writer, version);
     replica.writeTo(writer);
     commitLatency.writeTo(writer);
     writer.writeList(followers, FollowerProgress::writeTo);

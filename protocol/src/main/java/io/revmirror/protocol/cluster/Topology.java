@@ -2,7 +2,8 @@ package io.revmirror.protocol.cluster;
 
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
-import io.revmirror.protocol.Message;
+import io.revmirror.protocol.VersionedMessage;
+import io.revmirror.protocol.WireVersion;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param leaderId 0 if no leader is known
  */
-public record Topology(long term, int leaderId, List<Member> members) implements Message {
+public record Topology(long term, int leaderId, List<Member> members) implements VersionedMessage {
   /** Each election after a {@code vouch} advances the term past a multiple of this. */
   public static final long TERMS_PER_VOUCH = 10_000_000;
 
@@ -25,13 +26,21 @@ public record Topology(long term, int leaderId, List<Member> members) implements
   }
 
   @Override
-  public void writeTo(ByteWriter writer) {
-    writer.writeVarLong(term).writeVarInt(leaderId).writeList(members, Member::writeTo);
+  public void writeTo(ByteWriter writer, WireVersion version) {
+    writer
+        .writeVarLong(term)
+        .writeVarInt(leaderId)
+        .writeList(members, (member, output) -> member.writeTo(output, version));
   }
 
   /** Returns whether a vouch may have occurred in the cluster, or in the source of its restore. */
   public boolean mayHaveSkippedRanges(UUID clusterId) {
     return term >= TERMS_PER_VOUCH || clusterId.version() == RESTORED_ID_VERSION;
+  }
+
+  public boolean isReplica(int nodeId) {
+    Member member = findMember(nodeId);
+    return member != null && member.isReplica();
   }
 
   public @Nullable Member findMember(int nodeId) {

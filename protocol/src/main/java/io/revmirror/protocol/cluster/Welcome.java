@@ -26,7 +26,7 @@ public record Welcome(UUID clusterId, int nodeId, Topology topology, ClusterHist
   @Override
   public void writeTo(ByteWriter writer, WireVersion version) {
     writer.writeUuid(clusterId).writeVarInt(nodeId);
-    topology.writeTo(writer);
+    topology.writeTo(writer, version);
     if (version.isAtLeast(WireVersion.V0_6_0)) {
       history.writeTo(writer);
     }

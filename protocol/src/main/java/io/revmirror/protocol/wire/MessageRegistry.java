@@ -25,6 +25,8 @@ import io.revmirror.protocol.admin.VerifyRequest;
 import io.revmirror.protocol.cluster.ClusterHistory;
 import io.revmirror.protocol.cluster.ForwardedPayload;
 import io.revmirror.protocol.cluster.Hello;
+import io.revmirror.protocol.cluster.LinkProbe;
+import io.revmirror.protocol.cluster.LinkProbeReply;
 import io.revmirror.protocol.cluster.PeerHeartbeat;
 import io.revmirror.protocol.cluster.PeerPing;
 import io.revmirror.protocol.cluster.PeerPong;
@@ -110,6 +112,8 @@ final class MessageRegistry {
           new MessageType<>(17, QuotaStatus.class, QuotaStatus::readFrom),
           new MessageType<>(18, PeerPing.class, PeerPing::readFrom),
           new MessageType<>(19, PeerPong.class, _ -> new PeerPong()),
+          new MessageType<>(22, LinkProbe.class, LinkProbe::readFrom),
+          new MessageType<>(23, LinkProbeReply.class, LinkProbeReply::readFrom),
           new MessageType<>(25, RevokedIdentities.class, RevokedIdentities::readFrom),
           new MessageType<>(28, QuotaDetails.class, QuotaDetails::readFrom),
           // 30 to 49: commits.

@@ -49,7 +49,12 @@ final class ElectionCheck {
         listHealthyVoterIds(driver).stream()
             .filter(id -> id != excludedId && !laggingIds.contains(id))
             .toList();
-    learners = followers.stream().filter(follower -> !membership.isVoter(follower.id())).toList();
+    learners =
+        followers.stream()
+            .filter(
+                follower ->
+                    !membership.isVoter(follower.id()) && !membership.isReplica(follower.id()))
+            .toList();
     // A sole voter may be configured for a growth before the new nodes start.
     unknownIds = isRemoved && voterCount == 1 ? List.of() : listUnknownIds(membership);
   }
@@ -153,7 +158,9 @@ final class ElectionCheck {
    */
   private List<Integer> listUnknownIds(Membership membership) {
     List<Integer> electorateIds = new ArrayList<>();
-    membership.members().forEach(member -> electorateIds.add(member.id()));
+    membership.members().stream()
+        .filter(member -> !member.isReplica())
+        .forEach(member -> electorateIds.add(member.id()));
     for (int index = 0; index < electorateIds.size(); index++) {
       int respondentId = electorateIds.get(index);
       List<Integer> configuredIds = driver.findConfiguredIds(respondentId);
@@ -162,6 +169,7 @@ final class ElectionCheck {
       }
       for (int id : configuredIds) {
         if (!electorateIds.contains(id)
+            && !membership.isReplica(id)
             && id != membership.leavingId()
             && !membership.removedIds().contains(id)) {
           electorateIds.add(id);

@@ -100,8 +100,12 @@ final class FoundingEntries {
     Membership previous = driver.getRaft().getMembership();
     SortedMap<Integer, Member> members = new TreeMap<>();
     for (var member : driver.getHandle().getTopology().members()) {
+      String address = member.endpoint().toString();
       members.put(
-          member.id(), new Member(member.id(), member.endpoint().toString(), member.voter()));
+          member.id(),
+          member.isReplica()
+              ? new Member(member.id(), address, Member.Kind.REPLICA)
+              : new Member(member.id(), address, member.voter()));
     }
     members.keySet().removeAll(plan.absentIds());
     String sourceAddress =

@@ -3,6 +3,7 @@ package io.revmirror.server.admin;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.cluster.Member;
+import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.server.consensus.RaftDriver;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,14 +15,15 @@ import org.jspecify.annotations.Nullable;
  * <p>Nodes that are rolled back to before the growth know only the members in their configuration,
  * and could elect a leader among those. So each voter's configuration must list more nodes that
  * have synced the addition than may lose their disks: one of them then still refuses that election.
+ * A replica would not, so it does not count.
  */
 final class GrowthRule {
   private GrowthRule() {}
 
   /** Returns why the leader must not promote a learner now, or null if it may. */
   static @Nullable Failure findObjection(RaftDriver driver) {
-    List<Member> voters =
-        driver.getHandle().getTopology().members().stream().filter(Member::voter).toList();
+    Topology topology = driver.getHandle().getTopology();
+    List<Member> voters = topology.members().stream().filter(Member::voter).toList();
     if (voters.size() % 2 == 1) {
       return null;
     }
@@ -36,11 +38,10 @@ final class GrowthRule {
                 + voter.id()
                 + " is unknown; start or remove that node first");
       }
+      configuredIds = configuredIds.stream().filter(id -> !topology.isReplica(id)).toList();
       if (configuredIds.stream().filter(syncedIds::contains).count() <= toleratedFailureCount) {
         boolean listsEnoughMembers =
-            configuredIds.stream()
-                    .filter(id -> driver.getHandle().getTopology().findMember(id) != null)
-                    .count()
+            configuredIds.stream().filter(id -> topology.findMember(id) != null).count()
                 > toleratedFailureCount;
         return new Failure(
             listsEnoughMembers ? ErrorCode.NOT_READY : ErrorCode.PRECONDITION_FAILED,

@@ -82,7 +82,8 @@ final class MembershipOperations {
     }
     int id = member.id();
     if (raft.getMembership().findMember(id) == null) {
-      raft.addLearner(id, member.endpoint().toString());
+      String address = member.endpoint().toString();
+      var _ = member.isReplica() ? raft.addReplica(id, address) : raft.addLearner(id, address);
     } else if (committed.equals(raft.getMembership())) {
       if (committed.isVoter(id) == member.voter()) {
         return new Success();
@@ -225,6 +226,10 @@ final class MembershipOperations {
       receiver.accept(FailureReplies.fromException(e));
       return;
     }
+    if (raft.getMembership().isReplica(request.nodeId())) {
+      receiver.accept(new Success());
+      return;
+    }
     ElectionCheck check =
         new ElectionCheck(driver, request.nodeId(), /* isRemoved= */ false, request.laggingIds());
     Failure objection = check.findObjection();
@@ -271,6 +276,15 @@ final class MembershipOperations {
         return new Failure(
             ErrorCode.PRECONDITION_FAILED,
             "node " + existing.id() + " is already a member at " + existing.endpoint());
+      }
+      if (existing.id() == member.id() && existing.isReplica() != member.isReplica()) {
+        return new Failure(
+            ErrorCode.PRECONDITION_FAILED,
+            existing.isReplica()
+                ? "node %d is a replica and can never vote; add the machine under a new id"
+                    .formatted(existing.id())
+                : "node %d is a member and cannot become a replica; add the machine under a new id"
+                    .formatted(existing.id()));
       }
       if (existing.id() == member.id() && existing.voter() && !member.voter()) {
         return new Failure(

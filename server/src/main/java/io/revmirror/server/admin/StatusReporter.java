@@ -185,6 +185,9 @@ final class StatusReporter {
       return "has no log and waits for a leader; a new node must be added with `revmirror member add`. "
           + DAMAGED_MAJORITY_ADVICE;
     }
+    if (membership.isReplica(nodeId)) {
+      return "reaches no leader, or this replica was removed";
+    }
     String absentIds =
         raft.unreachableIds().stream().map(String::valueOf).collect(Collectors.joining(","));
     if (raft.diskState() == DiskState.VERIFIED) {

@@ -5,6 +5,7 @@ import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.transfer.QueueMonitor;
 import io.revmirror.raft.RaftNode;
 import io.revmirror.raft.model.Member;
+import io.revmirror.raft.model.Membership;
 import io.revmirror.server.placement.DelayMatrix;
 import io.revmirror.server.placement.DelayWindow;
 import io.revmirror.server.placement.ReplacementBackoff;
@@ -93,15 +94,22 @@ final class LeaderPlacement {
     matrix.setDelays(nodeId, delays);
     idleTicks = raft.getLastPosition().index() == lastIndex ? idleTicks + 1 : 0;
     lastIndex = raft.getLastPosition().index();
-    if (idleTicks < IDLE_TIMEOUT_TICKS
-        || !queueMonitor.isIdle()
-        || tickCount % IDLE_PING_INTERVAL_TICKS == 0) {
+    Membership membership = raft.getMembership();
+    boolean isReplica = membership.isReplica(nodeId);
+    boolean isRoutineTick = tickCount % IDLE_PING_INTERVAL_TICKS == 0;
+    // The delays of a replica's links place no leader.
+    if ((idleTicks < IDLE_TIMEOUT_TICKS && !isReplica) || !queueMonitor.isIdle() || isRoutineTick) {
       links.values().stream()
           .mapToLong(PeerLink::getRoundTripNanos)
           .min()
           .ifPresent(nanos -> queueMonitor.addRoundTrip(nodeId, nanos));
       PeerPing ping = new PeerPing(delays, utilizationPercent);
-      links.values().forEach(link -> link.sendPing(ping));
+      links.forEach(
+          (peerId, link) -> {
+            if (isRoutineTick || !membership.isReplica(peerId)) {
+              link.sendPing(ping);
+            }
+          });
     }
     compareVoters();
     transferIfCertificateExpired();

@@ -18,5 +18,7 @@ public interface NodeSettings {
 
   RaftConfig raft();
 
+  int clientLoopCount();
+
   QuotaSource quotaSource();
 }

@@ -21,6 +21,7 @@ import io.revmirror.raft.message.AppendRequest;
 import io.revmirror.raft.message.OutboundMessage;
 import io.revmirror.raft.message.RaftMessage;
 import io.revmirror.raft.model.LogPosition;
+import io.revmirror.raft.model.Membership;
 import io.revmirror.server.quota.QuotaMonitor;
 import java.util.HashMap;
 import java.util.List;
@@ -76,17 +77,23 @@ final class PeerLinks implements PeerConnection.Listener {
     updateMembers(List.of(), List.of());
   }
 
-  /** Dials the members and the configured nodes, which an old or empty log may not list. */
+  /**
+   * Dials the members and the configured nodes, which an old or empty log may not list. Replicas
+   * have nothing to tell each other.
+   */
   void updateMembers(List<Member> members, List<Integer> removedIds) {
     SortedMap<Integer, Endpoint> endpoints = new TreeMap<>(context.config().members());
     members.forEach(member -> endpoints.put(member.id(), member.endpoint()));
     endpoints.remove(context.getNodeId());
     hasEndpointChanged = false;
+    Membership membership = raft.getMembership();
     endpoints.forEach((peerId, endpoint) -> getOrCreateLink(peerId).setEndpoint(endpoint));
     removedIds.forEach(peerId -> getOrCreateLink(peerId).setEndpoint(null));
-    for (var member : raft.getMembership().members()) {
+    for (var member : membership.members()) {
       Endpoint endpoint = endpoints.get(member.id());
-      if (endpoint != null && member.announcedAddresses().contains(endpoint.toString())) {
+      if (endpoint != null && member.isReplica() && membership.isReplica(context.getNodeId())) {
+        getOrCreateLink(member.id()).setEndpoint(null);
+      } else if (endpoint != null && member.announcedAddresses().contains(endpoint.toString())) {
         getOrCreateLink(member.id()).markEndpointAsOwn();
       }
     }
@@ -101,12 +108,17 @@ final class PeerLinks implements PeerConnection.Listener {
   Member resolveEndpoint(Member member) {
     PeerLink link = links.get(member.id());
     Endpoint endpoint = link == null ? null : link.getEndpoint();
-    return endpoint == null ? member : new Member(member.id(), endpoint, member.voter());
+    return endpoint == null ? member : new Member(member.id(), endpoint, member.kind());
   }
 
-  /** Includes connected peers that neither the log nor the configuration of this node lists yet. */
-  List<Endpoint> getEndpoints() {
-    return links.values().stream()
+  /**
+   * Includes connected peers that neither the log nor the configuration of this node lists yet, but
+   * no replica, which may be distant.
+   */
+  List<Endpoint> listSnapshotSources() {
+    return links.entrySet().stream()
+        .filter(entry -> !raft.getMembership().isReplica(entry.getKey()))
+        .map(Map.Entry::getValue)
         .flatMap(
             link ->
                 Stream.of(link.getEndpoint(), link.getAnnouncedEndpoint())

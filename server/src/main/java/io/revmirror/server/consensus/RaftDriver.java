@@ -250,7 +250,7 @@ public final class RaftDriver {
     publishState();
 
     if (output.requiredSnapshotIndex() > 0) {
-      installer.requireSnapshot(output.requiredSnapshotIndex(), peers.getEndpoints());
+      installer.requireSnapshot(output.requiredSnapshotIndex(), peers.listSnapshotSources());
     }
     if (raft.hasCommittedEntries()) {
       scheduleDrain();
@@ -313,7 +313,11 @@ public final class RaftDriver {
                             .config()
                             .members()
                             .getOrDefault(member.id(), Endpoint.parse(member.address())),
-                        member.voter()))
+                        switch (member.kind()) {
+                          case VOTER -> Member.Kind.VOTER;
+                          case LEARNER -> Member.Kind.LEARNER;
+                          case PENDING_REPLICA, REPLICA -> Member.Kind.REPLICA;
+                        }))
             .toList();
     peers.updateMembers(members, publishedMembership.removedIds());
     handle.setTopology(
@@ -326,7 +330,10 @@ public final class RaftDriver {
         raft.getTerm(),
         leaderId == 0 ? "none" : leaderId,
         members.stream()
-            .map(member -> member.id() + (member.voter() ? "" : " (learner)"))
+            .map(
+                member ->
+                    member.id()
+                        + (member.voter() ? "" : member.isReplica() ? " (replica)" : " (learner)"))
             .toList());
     storage.getSnapshotService().setLeader(raft.isLeader());
     topologyListener.run();

@@ -11,6 +11,7 @@ import io.revmirror.protocol.Message;
 import io.revmirror.protocol.admin.AdminRequest;
 import io.revmirror.protocol.admin.StatusRequest;
 import io.revmirror.protocol.cluster.ForwardedPayload;
+import io.revmirror.protocol.cluster.LinkProbe;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.Guard;
 import io.revmirror.protocol.commit.MirrorProgress;
@@ -94,7 +95,7 @@ final class AccessPolicy {
       case IssuersRequest _, PropagationRequest _ -> checkRole(identity, Role.WRITER);
       case CommitRequest commit -> checkCommit(commit);
       case OpenSession _, ResolveRequest _, TraceRequest _ -> checkRole(identity, Role.WRITER);
-      case ViewRequest _, CloseView _, DelayProbe _, ClientPing _ -> null;
+      case ViewRequest _, CloseView _, DelayProbe _, LinkProbe _, ClientPing _ -> null;
       case MirrorProgress _, StreamDemand _, MinRevisionReport _, HoldRequest _, ChunkRequest _ ->
           null;
       case KeyspacesRequest _ -> null;

@@ -12,6 +12,8 @@ import io.revmirror.protocol.admin.AdminRequest;
 import io.revmirror.protocol.admin.MirrorStatus;
 import io.revmirror.protocol.admin.RevocationRequest;
 import io.revmirror.protocol.cluster.ForwardedPayload;
+import io.revmirror.protocol.cluster.LinkProbe;
+import io.revmirror.protocol.cluster.LinkProbeReply;
 import io.revmirror.protocol.cluster.RevokedIdentities;
 import io.revmirror.protocol.commit.Admission;
 import io.revmirror.protocol.commit.CommitRequest;
@@ -139,6 +141,7 @@ final class ClientConnection {
       case DelayProbe _ -> answerDelayProbe(inFlight.beginRequest(requestId, 0));
       case KeyspacesRequest _ ->
           listKeyspaces(inFlight.beginRequest(requestId, AdminService.REQUEST_COST_BYTES));
+      case LinkProbe probe -> answerLinkProbe(requestId, probe);
       case ViewRequest read ->
           views.handleRequest(
               read, inFlight.beginRequest(requestId, ViewReader.estimateBytes(read)));
@@ -188,6 +191,7 @@ final class ClientConnection {
   void releaseResources() {
     connection.getEventLoop().checkThread();
     probes.recordDisconnection();
+    store.getStreamSlots().releaseSlot(requester.clientId());
     store.getClients().removeClient(requester.clientId());
     views.closeAllViews();
     getClientMonitor().removeTarget(connection);
@@ -304,6 +308,14 @@ final class ClientConnection {
     raft.getReadBarrier()
         .waitUntilCurrent(
             () -> store.getReadExecutor(requester.clientId()).execute(reply), receiver::accept);
+  }
+
+  private void answerLinkProbe(long requestId, LinkProbe probe) {
+    StreamSlots slots = store.getStreamSlots();
+    if (probe.claimsSlot() && subscription != null) {
+      slots.claimSlotIfFree(requester.clientId());
+    }
+    connection.send(requestId, new LinkProbeReply(slots.hasRoom(requester.clientId())));
   }
 
   private void answerDelayProbe(Consumer<Message> receiver) {

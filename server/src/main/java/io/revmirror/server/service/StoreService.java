@@ -56,6 +56,7 @@ public final class StoreService {
   private final FairExecutor readers;
   private final AuditLog auditLog;
   private final PropagationService propagation;
+  private final StreamSlots streamSlots;
   private volatile CommitObserver commitObserver = (_, _) -> {};
 
   public StoreService(
@@ -70,6 +71,7 @@ public final class StoreService {
     this.clients = clients;
     memoryBudget = new MemoryBudget(MEMORY_BUDGET_BYTES, raft.getContext()::getNanoTime);
     propagation = new PropagationService(raft);
+    streamSlots = new StreamSlots(raft.getContext().config().clientLoopCount());
     commitDispatcher = new CommitDispatcher(raft);
     forwarder = new LeaderForwarder(raft, forwardingLoop);
     auditLog = new AuditLog(forwardingLoop);
@@ -338,6 +340,10 @@ public final class StoreService {
 
   PropagationService getPropagation() {
     return propagation;
+  }
+
+  StreamSlots getStreamSlots() {
+    return streamSlots;
   }
 
   AdminService getAdmin() {

@@ -63,7 +63,7 @@ public abstract class AdminClient implements AutoCloseable {
 
   /**
    * Adds {@code member} as a learner and, if it is to be a voter, promotes it once it has caught
-   * up.
+   * up. A replica is added as such, and awaited likewise unless it is unreachable.
    */
   public abstract CompletableFuture<Success> addMember(Member member, Duration timeout);
 

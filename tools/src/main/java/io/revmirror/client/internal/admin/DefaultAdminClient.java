@@ -120,18 +120,29 @@ public final class DefaultAdminClient extends AdminClient {
             (status, _) -> {
               boolean staysVoter =
                   member.voter() && StatusChecks.getVoterIds(status).contains(member.id());
-              return new AddMemberRequest(new Member(member.id(), member.endpoint(), staysVoter));
+              return new AddMemberRequest(
+                  member.voter() ? new Member(member.id(), member.endpoint(), staysVoter) : member);
             },
             Success.class,
             timeout);
     long deadlineNanos = caller.getDeadlineNanos(timeout);
     return calls.trackCall(
-        member.voter()
-            ? added.thenCompose(
-                _ ->
-                    promoteLearner(
-                        member, Duration.ofNanos(deadlineNanos - environment.nanoTime())))
-            : added);
+        switch (member.kind()) {
+          case LEARNER -> added;
+          case VOTER ->
+              added.thenCompose(
+                  _ ->
+                      promoteLearner(
+                          member, Duration.ofNanos(deadlineNanos - environment.nanoTime())));
+          case REPLICA ->
+              retryWithStatus(
+                  deadlineNanos,
+                  added,
+                  (status, success) -> {
+                    StatusChecks.requireReadyIfRunning(status, member.id());
+                    return CompletableFuture.completedFuture(success);
+                  });
+        });
   }
 
   @Override

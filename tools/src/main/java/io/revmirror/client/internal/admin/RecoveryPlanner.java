@@ -27,10 +27,13 @@ import java.util.stream.Stream;
 
 /** Derives a {@link RecoveryPlan} from the statuses of all remaining nodes. */
 final class RecoveryPlanner {
-  /** Raft's order of logs. Among equal ones, the lowest node id is the greatest. */
+  /**
+   * Raft's order of logs. Among equal ones, replicas are the least, and then the highest node ids.
+   */
   private static final Comparator<RecoveryStatus> LOG_ORDER =
       comparingLong((RecoveryStatus node) -> node.log().term())
           .thenComparingLong(node -> node.log().index())
+          .thenComparing(node -> !node.topology().isReplica(node.nodeId()))
           .thenComparing(comparingInt(RecoveryStatus::nodeId).reversed());
 
   private final List<RecoveryStatus> nodes;

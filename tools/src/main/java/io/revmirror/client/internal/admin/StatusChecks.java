@@ -7,6 +7,7 @@ import io.revmirror.client.admin.NodeReport;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.admin.LogStatus;
+import io.revmirror.protocol.admin.NodeRole;
 import io.revmirror.protocol.admin.NodeStatus;
 import io.revmirror.protocol.admin.VerifyReply;
 import io.revmirror.protocol.cluster.Member;
@@ -49,6 +50,15 @@ final class StatusChecks {
     requireCaughtUp(nodes, nodes.size(), target, "node " + nodeId + " has not caught up: ");
   }
 
+  static void requireReadyIfRunning(ClusterStatus status, int nodeId) {
+    for (NodeReport node : status.nodes()) {
+      if (node.id() == nodeId && node.role() != NodeRole.UNREACHABLE && !node.isReady()) {
+        throw Failures.fromCode(
+            ErrorCode.NOT_READY, "node " + nodeId + " has not caught up: " + node);
+      }
+    }
+  }
+
   /**
    * Requires a majority of caught-up voters other than {@code nodeId}.
    *
@@ -77,6 +87,12 @@ final class StatusChecks {
   /** Also passes after the addition. The leader then reports an old id that never existed. */
   static void requireReplaceable(NodeReport leader, int oldNodeId, int newNodeId) {
     Topology topology = getStatus(leader).topology();
+    if (topology.isReplica(oldNodeId)) {
+      throw Failures.fromCode(
+          ErrorCode.PRECONDITION_FAILED,
+          "node %d is a replica; add node %d with `member add --replica`, then remove node %d"
+              .formatted(oldNodeId, newNodeId, oldNodeId));
+    }
     boolean isAdded = topology.findMember(newNodeId) != null;
     if (oldNodeId == newNodeId || (topology.findMember(oldNodeId) == null && !isAdded)) {
       throw Failures.fromCode(
