@@ -51,6 +51,9 @@ final class FaultInjector {
 
   void runFaultPhase(long durationNanos) {
     long endNanos = scheduler.getNowNanos() + durationNanos;
+    if (enabledTypes.contains(FaultType.REPLICA_ADDITION)) {
+      operator.addReplica(); // Most faults should find one.
+    }
     while (true) {
       nodeFaults.saveDiskImage(cluster.drawMember());
       scheduler.runFor(
@@ -132,6 +135,7 @@ final class FaultInjector {
       case LEADERSHIP_TRANSFER -> operator.transferLeadership(node);
       case MEMBER_REPLACEMENT -> operator.replaceMember(node);
       case GROWTH -> operator.growCluster();
+      case REPLICA_ADDITION -> operator.addReplica();
       case HOST_MOVE -> hostFaults.moveNodes(List.of(node), durationNanos);
       case MOVE_AND_GROWTH -> {
         hostFaults.moveNodes(cluster.getMembers(), durationNanos);

@@ -79,17 +79,32 @@ final class Operator {
             tryCall("leadership transfer", admin -> admin.transferLeadership(target.id, TIMEOUT)));
   }
 
-  /** Adds a new voter, removes {@code oldNode}, and stops that node some time later. */
-  void replaceMember(SimulatedNode oldNode) {
-    if (isChangingMembers || !cluster.canReplaceMember()) {
+  void addReplica() {
+    if (isChangingMembers || cluster.getMembers().size() - cluster.getVoters().size() >= 3) {
       return;
     }
     isChangingMembers = true;
-    SimulatedNode newNode = cluster.addMember();
+    SimulatedNode node = cluster.addReplica();
+    node.startNode();
+    startOperation(
+        () -> {
+          addMember(node, Member.Kind.REPLICA);
+          isChangingMembers = false;
+        });
+  }
+
+  /** Adds a new node of the same kind, removes {@code oldNode}, and stops it some time later. */
+  void replaceMember(SimulatedNode oldNode) {
+    boolean isVoter = cluster.getVoters().contains(oldNode);
+    if (isChangingMembers || (isVoter && !cluster.canReplaceMember())) {
+      return;
+    }
+    isChangingMembers = true;
+    SimulatedNode newNode = isVoter ? cluster.addMember() : cluster.addReplica();
     newNode.startNode();
     startOperation(
         () -> {
-          addVoter(newNode);
+          addMember(newNode, isVoter ? Member.Kind.VOTER : Member.Kind.REPLICA);
           callUntilSuccess("member removal", admin -> admin.removeMember(oldNode.id, TIMEOUT));
           cluster.removeMember(oldNode);
           scheduler.schedule(scheduler.drawNanos(10, 3000), oldNode::retireNode);
@@ -104,7 +119,7 @@ final class Operator {
   /** Adds two voters to a cluster of one or three, and restarts the others with the new list. */
   void growCluster() {
     List<SimulatedNode> oldNodes = cluster.getMembers();
-    if (isChangingMembers || oldNodes.size() > 3) {
+    if (isChangingMembers || cluster.getVoters().size() > 3) {
       return;
     }
     isChangingMembers = true;
@@ -114,16 +129,16 @@ final class Operator {
         node -> scheduler.schedule(scheduler.drawNanos(1, 1000), node::restartGracefully));
     startOperation(
         () -> {
-          newNodes.forEach(this::addVoter);
+          newNodes.forEach(node -> addMember(node, Member.Kind.VOTER));
           cluster.completeGrowth();
           isChangingMembers = false;
         });
   }
 
-  private void addVoter(SimulatedNode node) {
+  private void addMember(SimulatedNode node, Member.Kind kind) {
     callUntilSuccess(
         "member addition",
-        admin -> admin.addMember(new Member(node.id, node.getEndpoint(), true), TIMEOUT));
+        admin -> admin.addMember(new Member(node.id, node.getEndpoint(), kind), TIMEOUT));
   }
 
   /** Makes every member recompute its digest and derive its indexes again. */

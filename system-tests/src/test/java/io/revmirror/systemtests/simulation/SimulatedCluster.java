@@ -28,6 +28,7 @@ final class SimulatedCluster {
   private final List<SimulatedNode> allNodes = new ArrayList<>();
   private final List<SimulatedNode> members = new ArrayList<>();
   private final List<SimulatedNode> otherHosts = new ArrayList<>();
+  private final List<SimulatedNode> replicas = new ArrayList<>();
   private final int founderCount;
   private final StorageConfig storageConfig;
   private final CommitConfig commitConfig;
@@ -80,8 +81,13 @@ final class SimulatedCluster {
     return List.copyOf(members);
   }
 
+  List<SimulatedNode> getVoters() {
+    return members.stream().filter(node -> !replicas.contains(node)).toList();
+  }
+
+  /** Omits the replicas, which clients must discover. */
   List<Endpoint> getEndpoints() {
-    return members.stream().map(SimulatedNode::getEndpoint).toList();
+    return getVoters().stream().map(SimulatedNode::getEndpoint).toList();
   }
 
   /** Adds a machine with an empty disk to the configuration, without starting it. */
@@ -93,11 +99,17 @@ final class SimulatedCluster {
     return node;
   }
 
+  /** Like {@link #addMember}, for a node that will be a replica. */
+  SimulatedNode addReplica() {
+    replicas.add(addMember());
+    return replicas.getLast();
+  }
+
   /**
    * Returns whether a founding member would remain, without which an idle client has no contact.
    */
   boolean canReplaceMember() {
-    return allNodes.size() - voterCount < founderCount - 1;
+    return allNodes.size() - replicas.size() - voterCount < founderCount - 1;
   }
 
   /** Adds a machine that has the configuration of member {@code id}, but not its endpoint. */
@@ -108,7 +120,7 @@ final class SimulatedCluster {
 
   /** Records that all members are voters. */
   void completeGrowth() {
-    voterCount = members.size();
+    voterCount = getVoters().size();
   }
 
   void removeMember(SimulatedNode node) {
@@ -125,7 +137,7 @@ final class SimulatedCluster {
 
   /** Returns whether the damaged disks would remain a minority, which is the premise of P1. */
   boolean canDamage(SimulatedNode target) {
-    return members.stream().filter(node -> node.equals(target) || node.isDamaged()).count()
+    return getVoters().stream().filter(node -> node.equals(target) || node.isDamaged()).count()
         <= voterCount / 2;
   }
 

@@ -88,13 +88,42 @@ final class SimulatedFleet implements AutoCloseable {
     scheduler.runUntil(
         () -> nodes.values().stream().allMatch(StoreNode::isReady), SECONDS.toNanos(30));
     for (int index = 0; index < mirrorCount; index++) {
-      Machine machine = new Machine("app" + index, scheduler, network);
-      Mirror mirror = configureBuilder(Mirror.builder(), machine.startProcess()).start();
-      members.add(new Member(machine, mirror, new ArrayList<>()));
+      startMirror(new Machine("app" + index, scheduler, network));
     }
     runInterval(1);
     members.forEach(this::scheduleTransaction);
     runInterval(1);
+  }
+
+  /** Adds a mirror that runs no transactions. */
+  Member startMirror(Machine machine) {
+    Mirror mirror = configureBuilder(Mirror.builder(), machine.startProcess()).start();
+    members.add(new Member(machine, mirror, new ArrayList<>()));
+    return members.getLast();
+  }
+
+  /** Starts a node that is in no other node's or client's configuration, and adds it. */
+  void addReplica(int nodeId, Machine machine) throws IOException {
+    Endpoint endpoint = new Endpoint(machine.getHost(), Endpoint.DEFAULT_PORT);
+    nodeMachines.put(nodeId, machine);
+    endpoints.put(nodeId, endpoint);
+    NodeConfig config = createConfig(nodeId).withClientLoopCount(1);
+    endpoints.remove(nodeId);
+    startNode(config);
+    var replica =
+        new io.revmirror.protocol.cluster.Member(
+            nodeId, endpoint, io.revmirror.protocol.cluster.Member.Kind.REPLICA);
+    runAsOperator(admin -> admin.addMember(replica, Duration.ofSeconds(30)).join());
+  }
+
+  void runAsOperator(Consumer<AdminClient> task) {
+    runOnFirstMirror(
+        _ -> {
+          try (AdminClient admin =
+              new DefaultAdminClient(getEndpoints(), members.getFirst().machine().getProcess())) {
+            task.accept(admin);
+          }
+        });
   }
 
   private Membership createMembership(int voterCount) {
@@ -195,13 +224,7 @@ final class SimulatedFleet implements AutoCloseable {
   }
 
   void compactHistory() {
-    runOnFirstMirror(
-        _ -> {
-          try (AdminClient admin =
-              new DefaultAdminClient(getEndpoints(), members.getFirst().machine().getProcess())) {
-            admin.compact(Duration.ofSeconds(30)).join();
-          }
-        });
+    runAsOperator(admin -> admin.compact(Duration.ofSeconds(30)).join());
   }
 
   /** Clears the latencies and the count of moves, and runs for {@code seconds}. */

@@ -41,8 +41,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a connection to every node. A new leader therefore announces itself on a connection that is
- * already open, and a failover costs the client neither polling nor a handshake. Loop-confined.
+ * Keeps a connection to every voter and learner, and to the replicas that the {@link
+ * ReplicaSelector} needs. A new leader therefore announces itself on a connection that is already
+ * open, and a failover costs the client neither polling nor a handshake. Loop-confined.
  *
  * <p>{@link ClusterSelector} binds the client to a cluster id. It changes only to that of a
  * recovered cluster which has kept everything that the process has seen (P12). The client ignores
@@ -65,6 +66,7 @@ public final class ClusterConnections {
   private final ClientContext context;
   private final ClusterSelector selector;
   private final LeaderVerifier verifier;
+  private final ReplicaSelector replicaSelector;
   private final List<NodeLink> configuredLinks;
   private final Map<Endpoint, NodeLink> discoveredLinks = new LinkedHashMap<>();
   private final List<Runnable> changeHandlers = new ArrayList<>();
@@ -72,8 +74,10 @@ public final class ClusterConnections {
 
   private List<NodeLink> connectedLinks = List.of();
 
-  /** As the last leader listed them. */
+  /** As the last leader listed them, without replicas. */
   private List<Endpoint> memberEndpoints = List.of();
+
+  private boolean hasReplicas;
 
   private volatile @Nullable UUID clusterId;
 
@@ -98,6 +102,7 @@ public final class ClusterConnections {
     this.context = context;
     selector = context.getConfig().selector();
     verifier = new LeaderVerifier(context.getConfig().processHistory(), this::onLinkChanged);
+    replicaSelector = new ReplicaSelector(context);
     configuredLinks = selector.endpoints().stream().map(this::createLink).toList();
     context.addComponent(this::onTick, this::onClose);
   }
@@ -243,6 +248,20 @@ public final class ClusterConnections {
     return streamLinks().filter(link -> !isIgnored(link)).map(NodeLink::getEndpoint).toList();
   }
 
+  /** Like {@link #getEndpoints}, but omits distant nodes if a near one is no leader. */
+  public List<Endpoint> listNearEndpoints() {
+    List<NodeLink> nearLinks = connectedLinks.stream().filter(link -> !link.isDistant()).toList();
+    return hasReplicas && !nearLinks.stream().allMatch(NodeLink::isLeader)
+        ? nearLinks.stream().map(NodeLink::getEndpoint).toList()
+        : getEndpoints();
+  }
+
+  /** Connects to the replicas that the client does not use, too, and stays connected a while. */
+  public void connectAllNodes() {
+    context.checkLoopThread();
+    replicaSelector.suspendParking(discoveredLinks.values());
+  }
+
   /** Returns the connected nodes, the best source for a client with {@code seed} first. */
   public List<NodeLink> rankNodes(long seed) {
     context.checkLoopThread();
@@ -255,7 +274,13 @@ public final class ClusterConnections {
   public boolean isDiscoveryComplete() {
     return !connectedLinks.isEmpty()
         && (context.hasPassed(discoveryDeadlineNanos)
-            || streamLinks().noneMatch(NodeLink::isFirstDialPending));
+            || (streamLinks().noneMatch(NodeLink::isFirstDialPending)
+                && !(hasReplicas
+                    && connectedLinks.stream().anyMatch(ClusterConnections::isUnmeasured))));
+  }
+
+  private static boolean isUnmeasured(NodeLink link) {
+    return link.getDistance().getNanos() == LinkDistance.UNKNOWN_NANOS;
   }
 
   /** Returns whether no leader has been reachable for longer than a failover takes. */
@@ -385,6 +410,14 @@ public final class ClusterConnections {
     if (isLeaderConfirmed != connectedLinks.stream().anyMatch(NodeLink::confirmsLeader)) {
       onLinkChanged();
     }
+    if (hasReplicas) {
+      replicaSelector.updateDistances(streamLinks().toList(), connectedLinks);
+      if (2 * leaderlessTicks * ClientContext.TICK_NANOS > MAX_FAILOVER_NANOS) {
+        discoveredLinks.values().forEach(NodeLink::markNeeded);
+      }
+      replicaSelector.parkUnneededLinks(
+          discoveredLinks.values().stream().filter(NodeLink::isReplica).toList(), connectedLinks);
+    }
     streamLinks().forEach(NodeLink::dialIfDue);
     if (++tickCount % KEEPALIVE_INTERVAL_TICKS == 0) {
       // A node that lost power has left a half-open connection, which only a write reveals.
@@ -432,11 +465,19 @@ public final class ClusterConnections {
       discoverMembers(topology);
     }
     connectedLinks = streamConnectedLinks().toList();
+    hasReplicas |= topology != null && topology.members().stream().anyMatch(Member::isReplica);
+    if (hasReplicas) {
+      replicaSelector.updateDistances(streamLinks().toList(), connectedLinks);
+    }
     isLeaderConfirmed = connectedLinks.stream().anyMatch(NodeLink::confirmsLeader);
     leader = topology != null && isLeaderConfirmed ? findLeader(topology) : null;
     if (leader != null) {
       leaderlessTicks = 0;
-      memberEndpoints = leader.getTopology().members().stream().map(Member::endpoint).toList();
+      memberEndpoints =
+          leader.getTopology().members().stream()
+              .filter(member -> !member.isReplica())
+              .map(Member::endpoint)
+              .toList();
       var _ = tryRecordRevision(leader, 0); // An idle client keeps up with the epochs.
     }
     publishProblem();

@@ -68,6 +68,9 @@ public final class NodeLink implements RpcListener {
   /** At the highest rate these span more than a second, and so reveal a stall in each second. */
   private static final int ROUND_TRIP_COUNT = 16;
 
+  /** Outlasts the permits that the node has issued, whose holder a barrier may have to reach. */
+  private static final long PARKING_DELAY_TICKS = SECONDS.toNanos(5) / ClientContext.TICK_NANOS;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeLink.class);
 
   private final ClientContext context;
@@ -75,6 +78,11 @@ public final class NodeLink implements RpcListener {
   private final Runnable changeHandler;
   private final BiConsumer<RpcConnection, Message> pushHandler;
 
+  private final LinkDistance distance;
+  private boolean isDistant;
+  private boolean isReplica;
+  private boolean mayHoldViews;
+  private long unneededTicks;
   private @Nullable RpcConnection connection;
   private @Nullable ReceiveTimer receiveTimer;
 
@@ -120,6 +128,7 @@ public final class NodeLink implements RpcListener {
     this.changeHandler = changeHandler;
     this.pushHandler = pushHandler;
     this.nextDialNanos = context.getNanoTime();
+    this.distance = new LinkDistance(context, changeHandler);
   }
 
   /** Returns the connection of a link that {@link ClusterConnections} has just returned. */
@@ -146,6 +155,18 @@ public final class NodeLink implements RpcListener {
   public void markSuspected() {
     context.checkLoopThread();
     suspectedNanos = OptionalLong.of(context.getNanoTime());
+  }
+
+  /** Records that a view was requested on the connection, so that the link is never parked. */
+  public void markViewSource() {
+    mayHoldViews = true;
+  }
+
+  /** Takes a slot for the subscription on {@code stream}, or learns that the replica is full. */
+  public void claimStreamSlot(RpcConnection stream) {
+    if (isReplica) {
+      distance.claimSlot(stream);
+    }
   }
 
   /**
@@ -269,6 +290,45 @@ public final class NodeLink implements RpcListener {
     this.isSlow = isSlow;
   }
 
+  boolean isReplica() {
+    return isReplica;
+  }
+
+  LinkDistance getDistance() {
+    return distance;
+  }
+
+  /** Returns whether another working node is much nearer. Always false without replicas. */
+  boolean isDistant() {
+    return isDistant;
+  }
+
+  void setDistant(boolean isDistant) {
+    this.isDistant = isDistant;
+  }
+
+  /** Returns whether the link is down on purpose. */
+  boolean isParked() {
+    return unneededTicks > PARKING_DELAY_TICKS;
+  }
+
+  void markNeeded() {
+    unneededTicks = 0;
+    dialIfDue();
+  }
+
+  /** Counts a tick in which the client does not need the node. */
+  void parkIfIdle() {
+    if (!mayHoldViews && unneededTicks++ == PARKING_DELAY_TICKS) {
+      roundTrips = new RecentLatencies(ROUND_TRIP_COUNT);
+      isSlow = false;
+      lastFailure = null;
+      if (connection != null) {
+        connection.close();
+      }
+    }
+  }
+
   OptionalLong getSuspectedNanos() {
     return suspectedNanos;
   }
@@ -345,7 +405,7 @@ public final class NodeLink implements RpcListener {
   }
 
   private boolean needsNewConnection() {
-    return isMisdirected || isConnectionUnusable();
+    return !isParked() && (isMisdirected || isConnectionUnusable());
   }
 
   private boolean isConnectionUnusable() {
@@ -415,6 +475,7 @@ public final class NodeLink implements RpcListener {
 
   private void setTopology(Topology reported) {
     topology = reported;
+    isReplica = reported.isReplica(nodeId);
     disputedTicks = 0;
     topologyDeadlineNanos = OptionalLong.empty();
   }

@@ -5,19 +5,21 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.Comparator;
 import java.util.SplittableRandom;
 
-/**
- * Orders nodes as sources of reads and streams: healthy followers, followers that failed a while
- * ago, slow followers, the leader, and last the nodes that have just failed or know no leader.
- */
+/** Orders nodes as sources of reads and streams. "Follower" includes learners and replicas. */
 final class NodeRanking {
   private static final long RECENT_SUSPICION_NANOS = SECONDS.toNanos(2);
   private static final long MAX_SUSPICION_NANOS = SECONDS.toNanos(30);
 
   private enum Tier {
+    REPLICA_WITH_ROOM,
     HEALTHY_FOLLOWER,
+    /** It failed a while ago. */
     SUSPECTED_FOLLOWER,
+    FULL_REPLICA,
+    DISTANT_FOLLOWER,
     SLOW_FOLLOWER,
     LEADER,
+    /** It has just failed, or knows no leader. */
     FAILING
   }
 
@@ -30,7 +32,15 @@ final class NodeRanking {
   static Comparator<NodeLink> createOrder(long seed, long nowNanos) {
     return Comparator.<NodeLink, Tier>comparing(link -> getTier(link, nowNanos))
         .thenComparingLong(link -> -getSuspicionAgeNanos(link, nowNanos))
-        .thenComparingLong(link -> new SplittableRandom(seed + link.getNodeId()).nextLong());
+        .thenComparingLong(link -> hashNode(seed, link));
+  }
+
+  static long hashNode(long seed, NodeLink link) {
+    return new SplittableRandom(seed + link.getNodeId()).nextLong();
+  }
+
+  static boolean isFailing(NodeLink link, long nowNanos) {
+    return getTier(link, nowNanos) == Tier.FAILING;
   }
 
   static boolean isUsableFollower(NodeLink link, long nowNanos) {
@@ -48,9 +58,16 @@ final class NodeRanking {
     if (link.isSlow()) {
       return Tier.SLOW_FOLLOWER;
     }
-    return suspicionAgeNanos < MAX_SUSPICION_NANOS
-        ? Tier.SUSPECTED_FOLLOWER
-        : Tier.HEALTHY_FOLLOWER;
+    if (link.isDistant()) {
+      return Tier.DISTANT_FOLLOWER;
+    }
+    if (link.isReplica() && !link.getDistance().hasRoom()) {
+      return Tier.FULL_REPLICA;
+    }
+    if (suspicionAgeNanos < MAX_SUSPICION_NANOS) {
+      return Tier.SUSPECTED_FOLLOWER;
+    }
+    return link.isReplica() ? Tier.REPLICA_WITH_ROOM : Tier.HEALTHY_FOLLOWER;
   }
 
   private static long getSuspicionAgeNanos(NodeLink link, long nowNanos) {

@@ -36,6 +36,7 @@ public final class PropagationBarriers {
     }
     return context.<@Nullable Void>callOnLoop(
         future -> {
+          cluster.connectAllNodes();
           PropagationBarrier barrier = new PropagationBarrier(context, cluster, revision, future);
           barriers.add(barrier);
           barrier.advance();

@@ -215,6 +215,7 @@ final class ReadRouter {
 
     private void sendRequest(NodeLink link) {
       RpcConnection connection = link.getConnection();
+      link.markViewSource();
       pendingLinks.add(link);
       long sentNanos = context.getNanoTime();
       hedgeNanos = sentNanos + HEDGE_DELAY_NANOS;

@@ -53,6 +53,7 @@ final class EngineLoader {
   private final AtomicLong finishedDownloadBytes;
   private volatile @Nullable SnapshotDownload<Engine> download;
   private @Nullable CompletableFuture<Engine> initialLoad;
+  private boolean hasDownloadFailed;
 
   EngineLoader(ClientContext context, ClusterConnections cluster, RetainedState state) {
     LoadOptions options = state.options;
@@ -199,7 +200,11 @@ final class EngineLoader {
     Hello hello = Hello.forClient(clusterId, context.getConfig().clientName());
     DownloadOptions options =
         new DownloadOptions(
-            cluster.getEndpoints(), hello, 0, 0, peers == null ? 0 : peers.getPort());
+            hasDownloadFailed ? cluster.getEndpoints() : cluster.listNearEndpoints(),
+            hello,
+            0,
+            0,
+            peers == null ? 0 : peers.getPort());
     SnapshotSink.Factory<Engine> sinkFactory =
         peers == null ? EngineSink::new : peers.shareChunks(EngineSink::new);
     SnapshotDownload<Engine> started =
@@ -209,7 +214,8 @@ final class EngineLoader {
     return started
         .getResult()
         .whenComplete(
-            (_, _) -> {
+            (_, failure) -> {
+              hasDownloadFailed = failure != null;
               download = null;
               finishedDownloadBytes.addAndGet(started.getLoadedBytes());
             });

@@ -329,7 +329,10 @@ final class Subscription implements RpcListener {
     sourceNodeId = link.getNodeId();
     Futures.handleReply(
         connection.call(source.request(), Subscribed.class, SUBSCRIBE_TIMEOUT_NANOS),
-        _ -> prober.requestProbe(),
+        _ -> {
+          prober.requestProbe();
+          link.claimStreamSlot(connection);
+        },
         failure -> onStreamFailed(connection, failure));
     subscriber.onSourceChanged(connection);
   }
