@@ -48,6 +48,7 @@ public enum FaultType {
   TRANSFER_LEADERSHIP(Scope.NODE, MembershipFaults::transferLeadership),
   REPLACE_RUNNING_NODE(Scope.NODE, MembershipFaults::replaceRunningNode),
   REPLACE_DEAD_NODE(Scope.NODE, MembershipFaults::replaceDeadNode),
+  FAIL_REPLICA(Scope.NONE, MembershipFaults::failReplica),
   FORMER_HOST_JOINS_MINORITY(Scope.ALL_NODES, ClusterFaults::joinFormerHostToMinority),
   RECOVER_WITHOUT_NODE(Scope.ALL_PROCESSES, RecoveryFault::recoverWithoutNode),
   BACK_UP_AND_RESTORE(Scope.NONE, BackupRecorder::backUpAndRestore),

@@ -1,11 +1,25 @@
 package io.revmirror.systemtests.faults.inject;
 
+import io.revmirror.systemtests.faults.testbed.ProxiedCluster;
+import java.util.List;
 import io.revmirror.protocol.cluster.Member;
 import io.revmirror.systemtests.faults.testbed.ServerProcess;
 import java.io.IOException;
 
 /** Changes of the membership and the leadership, in the steps that docs/operations.md gives. */
 final class MembershipFaults {
+  private static final int REPLICA_FAULT_COUNT = 3;
+  private static final List<FaultType> REPLICA_FAULTS =
+      List.of(
+          FaultType.KILL_NODE,
+          FaultType.PAUSE_NODE,
+          FaultType.ISOLATE_NODE,
+          FaultType.BLOCK_NODE_OUTPUT,
+          FaultType.BLOCK_NODE_INPUT,
+          FaultType.REBOOT_NODE,
+          FaultType.WIPE_DISK,
+          FaultType.ROLL_BACK_DISK);
+
   private MembershipFaults() {}
 
   static void transferLeadership(FaultContext fault) {
@@ -59,6 +73,31 @@ final class MembershipFaults {
             (admin, timeout) ->
                 admin.replaceMember(oldNode.getNodeId(), toMember(newNode, true), timeout));
     completeReplacement(fault, newNode);
+  }
+
+  /**
+   * Adds a replica, which the mirrors move to, and injects faults into it while the voters have
+   * their own. It keeps running for a while after its removal.
+   */
+  static void failReplica(FaultContext fault) throws IOException, InterruptedException {
+    ProxiedCluster cluster = fault.cluster();
+    ServerProcess replica = cluster.startSpareNode();
+    Member member = new Member(replica.getNodeId(), replica.getPeerEndpoint(), Member.Kind.REPLICA);
+    cluster.runAdminOperation(
+        "the addition of a replica", (admin, timeout) -> admin.addMember(member, timeout));
+    FaultContext replicaFault =
+        new FaultContext(cluster, fault.fleet(), fault.random(), List.of(replica), List.of());
+    for (int count = 0; count < REPLICA_FAULT_COUNT; count++) {
+      cluster.waitUntilReady(replica);
+      fault.sleepPastStalenessBound();
+      FaultType type = REPLICA_FAULTS.get(fault.random().nextInt(REPLICA_FAULTS.size()));
+      type.action.injectFault(replicaFault);
+    }
+    cluster.runAdminOperation(
+        "the removal of a replica", (admin, timeout) -> admin.removeMember(member.id(), timeout));
+    fault.sleepPastStalenessBound();
+    replica.getProcess().kill();
+    cluster.releaseSpareNode(replica);
   }
 
   static void completeReplacement(FaultContext fault, ServerProcess newNode) {

@@ -93,6 +93,11 @@ public final class ProxiedCluster implements Closeable {
     return node;
   }
 
+  /** Makes the stopped and removed {@code node} the spare again. */
+  public void releaseSpareNode(ServerProcess node) {
+    spareMachine.add(node);
+  }
+
   /** Updates the configuration of all nodes, and makes the stopped {@code oldNode} the spare. */
   public void completeReplacement(ServerProcess oldNode, ServerProcess newNode) {
     nodes.set(nodes.indexOf(oldNode), newNode);
