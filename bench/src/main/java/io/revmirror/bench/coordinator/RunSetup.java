@@ -112,7 +112,7 @@ final class RunSetup {
     TargetCluster cluster =
         resources.addResource(
             switch (options.target) {
-              case REVMIRROR -> new RevmirrorCluster(directory);
+              case REVMIRROR -> new RevmirrorCluster(directory, scenario.getReplicaCount());
               case ETCD -> new EtcdCluster(options.etcdBinary, directory);
             });
     if (scenario.hasPeerProxies()) {

@@ -77,4 +77,9 @@ public abstract class ScenarioCommand implements Callable<Integer> {
     output.printReport(report);
     return report.getNumber("wrong_answers") == 0 ? 0 : 1;
   }
+
+  /** Returns the number of replicas that the local cluster gets. */
+  protected int getReplicaCount() {
+    return 0;
+  }
 }

@@ -83,6 +83,10 @@ public final class ScenarioOptions {
     return endpoints == null;
   }
 
+  public boolean hasLocalRevmirrorCluster() {
+    return hasLocalCluster() && target == TargetName.REVMIRROR;
+  }
+
   public boolean hasLocalMirrors() {
     return listenAddress == null;
   }

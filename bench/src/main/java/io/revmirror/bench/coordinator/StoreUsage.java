@@ -20,7 +20,7 @@ public record StoreUsage(double[] cpuCores, double[] residentMegabytes) {
         cluster.stream()
             .flatMap(
                 local ->
-                    IntStream.rangeClosed(1, TargetCluster.NODE_COUNT).mapToObj(local::findProcess))
+                    IntStream.rangeClosed(1, local.getNodeCount()).mapToObj(local::findProcess))
             .toList();
     long[] initialCpuNanos =
         nodes.stream().mapToLong(node -> node.map(Processes::getCpuNanos).orElse(0L)).toArray();

@@ -21,7 +21,12 @@ public interface TargetCluster extends AutoCloseable {
   /** Starts the nodes that are not running, and waits until all of them serve requests. */
   void startNodes() throws Exception;
 
-  /** Returns comma-separated {@code host:port} pairs in node order. */
+  /** Includes the replicas, whose ids follow the voters'. */
+  default int getNodeCount() {
+    return NODE_COUNT;
+  }
+
+  /** Returns the voters' comma-separated {@code host:port} pairs in node order. */
   String getEndpoints();
 
   /** Returns the process of {@code nodeId}, or empty if it is not running. */
@@ -32,7 +37,7 @@ public interface TargetCluster extends AutoCloseable {
   /** Ends every node. */
   @Override
   default void close() {
-    for (int nodeId = 1; nodeId <= NODE_COUNT; nodeId++) {
+    for (int nodeId = 1; nodeId <= getNodeCount(); nodeId++) {
       findProcess(nodeId).ifPresent(Processes::killProcess);
     }
   }

@@ -23,6 +23,7 @@ import picocli.CommandLine.Option;
     name = "fleet",
     description = "Mirrors read and commit while a direct writer changes the same data.")
 public final class FleetCommand extends ScenarioCommand {
+  private static final int MAX_REPLICA_COUNT = 4;
   private static final double OVERLOAD_P99_MILLIS = 5_000;
 
   @Option(
@@ -41,6 +42,13 @@ public final class FleetCommand extends ScenarioCommand {
   private int passiveMirrorCount;
 
   @Option(
+      names = "--replicas",
+      paramLabel = "N",
+      description =
+          "Up to 4 replicas beside the local cluster's voters, which the mirrors then use.")
+  private int replicaCount;
+
+  @Option(
       names = "--stop-at-overload",
       description = "Skip the remaining rates after a phase with a p99 above 5 s.")
   private boolean stopsAtOverload;
@@ -55,6 +63,19 @@ public final class FleetCommand extends ScenarioCommand {
   protected void validateOptions() {
     rates.forEach(rate -> ScenarioOptions.requireAtLeast("--rate", rate, 1));
     ScenarioOptions.requireAtLeast("--passive-mirrors", passiveMirrorCount, 0);
+    if (replicaCount < 0 || replicaCount > MAX_REPLICA_COUNT) {
+      throw new IllegalArgumentException(
+          "--replicas must be from 0 to %d, but is %d".formatted(MAX_REPLICA_COUNT, replicaCount));
+    }
+    if (replicaCount > 0 && !getOptions().hasLocalRevmirrorCluster()) {
+      throw new IllegalArgumentException(
+          "--replicas needs the local Revmirror cluster; add replicas to another with `member add --replica`");
+    }
+  }
+
+  @Override
+  protected int getReplicaCount() {
+    return replicaCount;
   }
 
   @Override

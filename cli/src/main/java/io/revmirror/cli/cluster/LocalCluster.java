@@ -27,6 +27,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster of background processes on loopback, with each node under {@code node-N}. */
@@ -50,7 +52,7 @@ public final class LocalCluster implements AutoCloseable {
     this.processes =
         layout.getNodeIds().stream()
             .map(id -> new NodeProcess(realDirectory.resolve("node-" + id), layout.nodeCount()))
-            .toList();
+            .collect(Collectors.toCollection(CopyOnWriteArrayList::new));
   }
 
   /** Formats a new cluster on free ports. */
@@ -151,6 +153,21 @@ public final class LocalCluster implements AutoCloseable {
     if (!startNodes(List.of(nodeId)).isEmpty()) {
       throw createExitFailure(nodeId);
     }
+  }
+
+  /**
+   * Starts a node with the next id and an empty data directory, and returns its endpoint. It is in
+   * no other node's configuration, and {@link #open} does not find it again.
+   */
+  public Endpoint startEmptyNode() throws IOException {
+    int nodeId = processes.size() + 1;
+    Endpoint endpoint =
+        new ClusterLayout(layout.clusterId(), nodeId, layout.basePort()).getEndpoints().getLast();
+    processes.add(new NodeProcess(directory.resolve("node-" + nodeId), layout.nodeCount()));
+    List<String> options = getServerOptions(nodeId);
+    options.add("--members=" + nodeId + "=" + endpoint);
+    ShutdownDelay.runAtomically(() -> getProcess(nodeId).start(options, isDetached));
+    return endpoint;
   }
 
   /** Waits until there is a leader, and returns its id. */

@@ -2,9 +2,12 @@ package io.revmirror.bench.driver.revmirror;
 
 import io.revmirror.bench.driver.TargetCluster;
 import io.revmirror.cli.cluster.LocalCluster;
+import io.revmirror.client.admin.AdminClient;
 import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.cluster.Member;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.stream.Collectors;
 
@@ -12,7 +15,11 @@ import java.util.stream.Collectors;
 public final class RevmirrorCluster implements TargetCluster {
   private final LocalCluster cluster;
 
-  public RevmirrorCluster(Path directory) throws IOException {
+  private final int replicaCount;
+  private int nodeCount = NODE_COUNT;
+
+  public RevmirrorCluster(Path directory, int replicaCount) throws IOException {
+    this.replicaCount = replicaCount;
     cluster = LocalCluster.create(directory, NODE_COUNT);
   }
 
@@ -36,6 +43,21 @@ public final class RevmirrorCluster implements TargetCluster {
   public void startNodes() throws IOException {
     cluster.startAll();
     cluster.waitUntilReady();
+    while (nodeCount < NODE_COUNT + replicaCount) {
+      Endpoint endpoint = cluster.startEmptyNode();
+      try (AdminClient admin = AdminClient.create(cluster.getEndpoints(), null)) {
+        admin
+            .addMember(
+                new Member(++nodeCount, endpoint, Member.Kind.REPLICA), Duration.ofMinutes(1))
+            .join();
+      }
+      cluster.waitUntilReady();
+    }
+  }
+
+  @Override
+  public int getNodeCount() {
+    return nodeCount;
   }
 
   @Override
