@@ -1,10 +1,10 @@
 package io.revmirror.systemtests.faults.inject;
 
-import io.revmirror.systemtests.faults.testbed.ProxiedCluster;
-import java.util.List;
 import io.revmirror.protocol.cluster.Member;
+import io.revmirror.systemtests.faults.testbed.ProxiedCluster;
 import io.revmirror.systemtests.faults.testbed.ServerProcess;
 import java.io.IOException;
+import java.util.List;
 
 /** Changes of the membership and the leadership, in the steps that docs/operations.md gives. */
 final class MembershipFaults {
