@@ -23,6 +23,14 @@
       <artifactId>revmirror-protocol</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.networknt</groupId>
+      <artifactId>json-schema-validator</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.google.re2j</groupId>
+      <artifactId>re2j</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.revmirror</groupId>
       <artifactId>revmirror-engine</artifactId>
       <version>${project.version}</version>

@@ -36,11 +36,51 @@
       <plugin>
         <groupId>org.apache.maven.plugins</groupId>
         <artifactId>maven-shade-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>relocate</id>
+            <configuration>
+              <!-- The schema validator uses the relocated jackson-core, so it needs its own databind. -->
+              <relocations combine.children="append">
+                <relocation>
+                  <pattern>com.fasterxml.jackson.databind</pattern>
+                  <shadedPattern>io.revmirror.shaded.com.fasterxml.jackson.databind</shadedPattern>
+                </relocation>
+                <relocation>
+                  <pattern>com.fasterxml.jackson.annotation</pattern>
+                  <shadedPattern>io.revmirror.shaded.com.fasterxml.jackson.annotation</shadedPattern>
+                </relocation>
+                <relocation>
+                  <pattern>com.networknt</pattern>
+                  <shadedPattern>io.revmirror.shaded.com.networknt</shadedPattern>
+                </relocation>
+                <relocation>
+                  <pattern>com.ethlo</pattern>
+                  <shadedPattern>io.revmirror.shaded.com.ethlo</shadedPattern>
+                </relocation>
+                <relocation>
+                  <pattern>com.google.re2j</pattern>
+                  <shadedPattern>io.revmirror.shaded.com.google.re2j</shadedPattern>
+                </relocation>
+                <relocation>
+                  <pattern>^jsv-messages</pattern>
+                  <shadedPattern>revmirror-jsv-messages</shadedPattern>
+                  <rawString>true</rawString>
+                </relocation>
+              </relocations>
+            </configuration>
+          </execution>
+        </executions>
         <configuration>
           <artifactSet>
             <includes>
               <include>io.revmirror:revmirror-raft</include>
               <include>io.revmirror:revmirror-server-core</include>
+              <include>com.ethlo.time:itu</include>
+              <include>com.fasterxml.jackson.core:jackson-annotations</include>
+              <include>com.fasterxml.jackson.core:jackson-databind</include>
+              <include>com.google.re2j:re2j</include>
+              <include>com.networknt:json-schema-validator</include>
             </includes>
           </artifactSet>
         </configuration>

@@ -1,6 +1,7 @@
 package io.revmirror.client;
 
 import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.engine.model.SchemaDefinition;
 import io.revmirror.engine.model.TransactionId;
 import java.time.Duration;
 import java.time.Instant;
@@ -9,6 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -225,6 +227,42 @@ public interface Client extends AutoCloseable {
   default long waitForIndex(String indexName, Duration timeout) {
     return IndexWaiter.waitForIndex(this, indexName, timeout);
   }
+
+  /**
+   * Requires every row whose raw key starts with {@code prefix} to satisfy the JSON Schema 2020-12
+   * {@code document}. It waits until the store has checked the existing rows, and returns a
+   * revision at which the schema is in force. Meanwhile, writes must satisfy both it and the one it
+   * replaces. Setting the text that is in force changes nothing and needs no admin role.
+   *
+   * @throws RejectedException with {@code INVALID_VALUE} if {@code document} is refused or existing
+   *     rows violate it. The message names up to 100 of them, and the previous schema remains.
+   * @throws UnavailableException after an interrupt, or 30 s without a majority; call again
+   */
+  default CommitResult<@Nullable Void> setSchema(String prefix, String document) {
+    return setSchema(TransactionOptions.DEFAULT, prefix, document, _ -> {});
+  }
+
+  /**
+   * Like {@link #setSchema(String, String)}, with {@code options}. It passes the count of checked
+   * rows to {@code progressListener} on the calling thread, a few times a second.
+   */
+  CommitResult<@Nullable Void> setSchema(
+      TransactionOptions options, String prefix, String document, LongConsumer progressListener);
+
+  /**
+   * Drops the schema of exactly {@code prefix}, and ends its check.
+   *
+   * @throws RejectedException with {@code PRECONDITION_FAILED} if it has none
+   */
+  default CommitResult<@Nullable Void> dropSchema(String prefix) {
+    return dropSchema(TransactionOptions.DEFAULT, prefix);
+  }
+
+  /** Like {@link #dropSchema(String)}, with {@code options}. */
+  CommitResult<@Nullable Void> dropSchema(TransactionOptions options, String prefix);
+
+  /** Returns the current schemas whose whole prefix this identity may read. */
+  ReadResult<List<SchemaDefinition>> listSchemas();
 
   /**
    * Deletes every row whose raw key starts with the non-empty {@code prefix}, in key order and in

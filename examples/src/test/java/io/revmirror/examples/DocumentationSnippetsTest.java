@@ -151,7 +151,7 @@ class DocumentationSnippetsTest {
                   .build(),
               listener);
       assertThat(listener.getSummary().getFailures()).map(Failure::getException).isEmpty();
-      assertThat(listener.getSummary().getTestsSucceededCount()).isEqualTo(3);
+      assertThat(listener.getSummary().getTestsSucceededCount()).isEqualTo(4);
       runStatements(loader);
     }
   }
@@ -161,7 +161,10 @@ class DocumentationSnippetsTest {
     try (URLClassLoader loader = compileBlocks(Path.of("../docs/tutorial.md"))) {
       Class<?> type = loader.loadClass("com.example.PermissionService");
       Object service = type.getConstructor(Mirror.class).newInstance(mirror);
-      mirror.put(Table.ofStrings("grants/"), "ann/billing", "{}");
+      mirror.put(
+          Table.ofStrings("grants/"),
+          "ann/billing",
+          "{\"user\":\"ann\",\"resource\":\"billing\",\"role\":\"admin\"}");
       for (int index = 0; index < 20; index++) {
         mirror.put(Table.ofStrings("padding/"), "row" + index, "x".repeat(250_000));
       }

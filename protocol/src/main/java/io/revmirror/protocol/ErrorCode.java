@@ -52,7 +52,7 @@ public enum ErrorCode {
   FUTURE_REVISION,
   /** A key is empty or otherwise invalid. */
   INVALID_KEY,
-  /** An index or an increment cannot interpret a value. */
+  /** A value violates a schema, or an index or an increment cannot interpret it. */
   INVALID_VALUE,
   /** A key exceeds the key size limit. */
   KEY_TOO_LARGE,

@@ -41,6 +41,13 @@ public final class HistoryChecker {
   }
 
   /**
+   * Accepts the commits through {@code revision}, which have changed no row since the last phase.
+   */
+  public void skipToRevision(long revision) {
+    modelRevision = revision;
+  }
+
+  /**
    * Accepts gaps between revisions, for phases in which an index build commits without a client.
    */
   public void setUnrecordedRevisionsAllowed(boolean allowed) {

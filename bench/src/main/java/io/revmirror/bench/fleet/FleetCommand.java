@@ -59,6 +59,16 @@ public final class FleetCommand extends ScenarioCommand {
           "Accept revisions that other programs commit meanwhile, to keys outside the data set.")
   private boolean hasOtherWriters;
 
+  @Option(
+      names = "--schemas",
+      arity = "0..1",
+      fallbackValue = "true",
+      split = ",",
+      paramLabel = "true|false",
+      description =
+          "Set a schema on each table. A list, such as false,true, switches them for each phase in turn.")
+  private List<Boolean> schemaSettings = List.of(false);
+
   @Override
   protected void validateOptions() {
     rates.forEach(rate -> ScenarioOptions.requireAtLeast("--rate", rate, 1));
@@ -80,7 +90,7 @@ public final class FleetCommand extends ScenarioCommand {
 
   @Override
   protected boolean supportsPeerSystems() {
-    return true;
+    return !schemaSettings.contains(true);
   }
 
   @Override
@@ -94,11 +104,17 @@ public final class FleetCommand extends ScenarioCommand {
       coordinator.getChecker().setUnrecordedRevisionsAllowed(true);
     }
     List<Report> phases = new ArrayList<>();
+    boolean hasSchemas = false;
     for (int rate : rates) {
+      if (schemaSettings.get(phases.size() % schemaSettings.size()) != hasSchemas) {
+        hasSchemas = !hasSchemas;
+        TableSchemas.switchSchemas(coordinator, hasSchemas);
+      }
       FleetWorkload workload = new FleetWorkload(rate, getOptions().getReadRate());
       PhaseResult result = coordinator.runPhase(List.of(workload));
       Report phase = FleetReport.createReport(workload, result);
       addBound(phase, result, getOptions().createDataset(), rate);
+      phase.putValue("schemas", hasSchemas);
       phase.putValue("within_capacity", FleetReport.isWithinCapacity(phase));
       Progress.printLine(
           phase.formatFields(

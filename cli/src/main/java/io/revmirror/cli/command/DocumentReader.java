@@ -28,7 +28,12 @@ public final class DocumentReader {
 
   public static <T> T readDocument(Path file, ObjectReader reader, Class<T> type)
       throws IOException {
-    String text = readText(file);
+    return parseDocument(file, readText(file), reader, type);
+  }
+
+  /** Binds {@code text}, which {@link #readText} has returned for {@code file}. */
+  public static <T> T parseDocument(Path file, String text, ObjectReader reader, Class<T> type)
+      throws IOException {
     try {
       T document = reader.readValue(text, type);
       if (document == null) {
@@ -46,7 +51,7 @@ public final class DocumentReader {
     }
   }
 
-  private static String readText(Path file) throws IOException {
+  public static String readText(Path file) throws IOException {
     if (Files.isDirectory(file)) {
       throw new IllegalArgumentException(file + " is a directory");
     }

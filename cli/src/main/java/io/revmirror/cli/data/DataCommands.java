@@ -16,6 +16,7 @@ public final class DataCommands {
         ResolveCommand.class,
         WaitPropagationCommand.class,
         IndexCommand.class,
-        KeyspaceCommand.class);
+        KeyspaceCommand.class,
+        SchemaCommand.class);
   }
 }

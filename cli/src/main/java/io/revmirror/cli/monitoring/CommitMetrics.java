@@ -51,6 +51,7 @@ final class CommitMetrics implements CommitObserver {
     // Alerts use these, and an increase is visible only in a series that already exists.
     Stream.of(
             ErrorCode.CONFLICT,
+            ErrorCode.INVALID_VALUE,
             ErrorCode.OVERLOADED,
             ErrorCode.OUTCOME_UNKNOWN,
             ErrorCode.QUOTA_EXCEEDED)

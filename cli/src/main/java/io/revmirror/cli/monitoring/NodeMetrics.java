@@ -235,6 +235,7 @@ final class NodeMetrics implements AutoCloseable {
 
   private void bindService(StoreService service) {
     keyspaceSupplier = service::listKeyspaces;
+    RuleMetrics.registerMeters(registry, service);
     CommitMetrics commitMetrics = new CommitMetrics(registry);
     service.setCommitObserver(commitMetrics, commitMetrics::getRecentLatency);
     Gauge.builder(PREFIX + "connections", service::getConnectionCount)

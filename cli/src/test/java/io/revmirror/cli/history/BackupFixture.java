@@ -136,6 +136,25 @@ abstract class BackupFixture {
     return commitWrites("", "key=new");
   }
 
+  /**
+   * Replaces the cluster and the client with ones that are restored from the path and options in
+   * {@code source}.
+   */
+  void restoreCluster(String source) throws IOException {
+    backup.close();
+    cluster.close();
+    Path restored = directory.resolve("restored");
+    runCommand(
+            "restore --node-id=1 --members=1=127.0.0.1:7400 " + source,
+            "--data-dir",
+            restored.resolve("node-1/data"),
+            "--marker-dir",
+            restored.resolve("markers"))
+        .waitForJson(0);
+    cluster = EmbeddedCluster.start(restored, 1);
+    reconnectClient();
+  }
+
   void reconnectClient() {
     cluster.waitUntilReady();
     client.close();

@@ -110,19 +110,9 @@ class ContinuousBackupTest extends BackupFixture {
     startBackup(BackupSchedule.DEFAULT);
     waitUntilRevoked("stolen-job");
     runCommand("backup", directory.resolve("file")).waitForJson(0);
-    backup.close();
-    cluster.close();
 
-    Path restored = directory.resolve("restored");
-    runCommand(
-            "restore --node-id=1 --members=1=127.0.0.1:7400 "
-                + (source.equals("snapshot") ? findFile(1, source) : directory + "/" + source),
-            "--data-dir",
-            restored.resolve("node-1/data"),
-            "--marker-dir",
-            restored.resolve("markers"))
-        .waitForJson(0);
-    cluster = EmbeddedCluster.start(restored, 1);
+    restoreCluster(
+        source.equals("snapshot") ? findFile(1, source).toString() : directory + "/" + source);
     assertThat(runCommand("status").waitForJson(0).get("revoked_identities"))
         .map(JsonNode::asText)
         .containsExactly("stolen-job");

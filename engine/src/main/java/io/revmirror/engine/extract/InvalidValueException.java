@@ -1,14 +1,14 @@
 package io.revmirror.engine.extract;
 
-/** A row that an index or an increment cannot interpret. The message names the key and cause. */
+/** A row that an index, a schema or an increment cannot accept. The message names the cause. */
 public final class InvalidValueException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
-  InvalidValueException(String message) {
+  public InvalidValueException(String message) {
     super(message);
   }
 
-  InvalidValueException(String message, Throwable cause) {
+  public InvalidValueException(String message, Throwable cause) {
     super(message, cause);
   }
 }

@@ -11,7 +11,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 
 /** Parses a value as exactly one UTF-8 JSON document of bounded depth with no duplicate member. */
-final class StrictJson {
+public final class StrictJson {
   // The overflow check depends on the names that the factory has seen before. It is disabled
   // because a value that was accepted once must parse again when its index entries are removed.
   private static final JsonFactory FACTORY =
@@ -26,13 +26,14 @@ final class StrictJson {
 
   /** Consumes the JSON value that starts at the parser's current token. */
   @FunctionalInterface
-  interface ValueReader<T> {
+  public interface ValueReader<T> {
     T readValue(JsonParser parser) throws IOException;
   }
 
   private StrictJson() {}
 
-  static <T> T parseDocument(byte[] document, ValueReader<T> rootReader) {
+  /** Throws an {@link InvalidValueException} that names the cause, but no key. */
+  public static <T> T parseDocument(byte[] document, ValueReader<T> rootReader) {
     return runParser(
         document,
         0,

@@ -8,6 +8,8 @@ import io.grpc.Deadline;
 import io.revmirror.engine.batch.CommitAuthor;
 import io.revmirror.etcd.api.EncodedTxnResponse;
 import io.revmirror.etcd.api.LeaderRequest;
+import io.revmirror.etcd.api.PutRequest;
+import io.revmirror.etcd.api.RequestOp;
 import io.revmirror.etcd.api.ResponseHeader;
 import io.revmirror.etcd.api.TxnRequest;
 import io.revmirror.etcd.call.EtcdMessages;
@@ -22,7 +24,9 @@ import io.revmirror.server.service.StoreService;
 import io.revmirror.server.validation.CommitDraft;
 import io.revmirror.server.validation.CommitException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 
@@ -158,6 +162,7 @@ final class LeaderWrites {
           .thenApply(revision -> encodeReply(EncodedTxnResponse.newBuilder(), revision));
     }
 
+    store.precheckRows(rowSink -> forEachPut(request.getTxn(), rowSink));
     CommitAuthor author =
         CommitAuthor.ofIdentity(request.getIdentity()).withReason(request.getReason());
     return store
@@ -176,6 +181,19 @@ final class LeaderWrites {
                                 .setOversizedResponseBytes(oversized.responseBytes),
                             0))
                     : CompletableFuture.failedFuture(error));
+  }
+
+  private static void forEachPut(TxnRequest request, BiConsumer<byte[], byte[]> rowSink) {
+    for (List<RequestOp> branch : List.of(request.getSuccessList(), request.getFailureList())) {
+      for (RequestOp operation : branch) {
+        if (operation.hasRequestPut()) {
+          PutRequest put = operation.getRequestPut();
+          rowSink.accept(put.getKey().toByteArray(), put.getValue().toByteArray());
+        } else if (operation.hasRequestTxn()) {
+          forEachPut(operation.getRequestTxn(), rowSink);
+        }
+      }
+    }
   }
 
   private Procedure<EncodedTxnResponse> createProcedure(

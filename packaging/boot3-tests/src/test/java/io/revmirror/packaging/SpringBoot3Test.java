@@ -92,6 +92,16 @@ class SpringBoot3Test {
   }
 
   @Test
+  void checksSchemasWithTheRelocatedValidator() {
+    Table<String> grants = Table.ofStrings("grants/");
+    mirror.setSchema("grants/", "{\"format\":\"date-time\",\"pattern\":\"Z$\"}");
+
+    mirror.put(grants, "valid", "\"2030-01-01T00:00:00Z\"");
+    assertThatThrownBy(() -> mirror.put(grants, "invalid", "\"Z\""))
+        .hasMessageContaining("does not match the date-time pattern");
+  }
+
+  @Test
   void bindsInstants() {
     Event event = new Event(Instant.ofEpochSecond(1_800_000_000, 5));
     for (Table<Event> events : createTables("events/", Event.class)) {

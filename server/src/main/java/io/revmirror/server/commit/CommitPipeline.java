@@ -69,6 +69,7 @@ public final class CommitPipeline {
   private final MirrorLagMonitor mirrorLag = new MirrorLagMonitor();
   private final Pacer pacer;
   private final IndexBackfill backfill;
+  private final SchemaChecker schemaChecker;
   private final OperationScheduler scheduler;
 
   /**
@@ -101,6 +102,9 @@ public final class CommitPipeline {
             committer, batcher, sessions, pending, pacer, environment, coreLoop, worker);
     this.backfill =
         new IndexBackfill(pending, scheduler, config.maxCommitBytes(), environment::nanoTime);
+    this.schemaChecker =
+        new SchemaChecker(
+            state.getEngine(), coreLoop, worker, environment::nanoTime, this::proposePrefixEntry);
     this.retryLocks =
         new RetryLockManager(
             pending, batcher, environment, coreLoop, scheduler::enqueueWithPriority);
@@ -243,6 +247,7 @@ public final class CommitPipeline {
       hotEntries.decayCounts(sessions.advanceClock());
       sessions.expireSessions();
       backfill.scheduleStep();
+      schemaChecker.scheduleRound();
       scheduler.tick();
     }
   }
@@ -278,6 +283,7 @@ public final class CommitPipeline {
     }
     Failure failure = new Failure(refusal, "this node is no longer the leader");
     state.discardAcceptedCommits();
+    schemaChecker.close();
     scheduler.close(failure);
     batcher.abandonBatches(failure);
     retryLocks.close(failure);

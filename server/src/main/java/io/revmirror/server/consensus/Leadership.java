@@ -13,6 +13,7 @@ import io.revmirror.raft.model.VouchedLog;
 import io.revmirror.server.commit.CommitPipeline;
 import io.revmirror.server.commit.Requester;
 import io.revmirror.server.retrylock.ReplyReceiver;
+import io.revmirror.server.schema.SchemaPreloader;
 import io.revmirror.server.state.BatchMetadata;
 import io.revmirror.server.stream.History;
 import io.revmirror.server.validation.CommitException;
@@ -36,6 +37,7 @@ public final class Leadership {
   private final Failure notLeader;
   private final WorkerPool evaluationWorker;
   private final TailRenumberer renumberer;
+  private final SchemaPreloader schemaPreloader;
   private @Nullable CommitPipeline pipeline;
   private long pipelineTerm;
 
@@ -58,6 +60,7 @@ public final class Leadership {
     this.drainScheduler = drainScheduler;
     evaluationWorker =
         context.environment().createWorkerPool("node-" + context.getNodeId() + "-evaluate", 1);
+    schemaPreloader = new SchemaPreloader(evaluationWorker);
     renumberer =
         new TailRenumberer(
             context,
@@ -128,6 +131,7 @@ public final class Leadership {
   }
 
   void tick() {
+    schemaPreloader.preloadSchemas(replica.getState().getEngine());
     if (pipeline != null) {
       pipeline.tick();
     } else {

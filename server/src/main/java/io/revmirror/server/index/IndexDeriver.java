@@ -14,6 +14,7 @@ import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.IndexState;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.StoredRow;
+import io.revmirror.server.schema.RowSchemas;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -60,16 +61,19 @@ public final class IndexDeriver {
   private final Map<IndexSpec, IndexKeyExtractor> extractorsBySpec = new LinkedHashMap<>();
 
   private final IndexCatalog catalog;
+  private final RowSchemas schemas;
 
   public IndexDeriver(IndexCatalog catalog) {
-    this(catalog, Map.of(), List.of());
+    this(catalog, new RowSchemas(catalog.prefixes()), Map.of(), List.of());
   }
 
   private IndexDeriver(
       IndexCatalog catalog,
+      RowSchemas schemas,
       Map<IndexSpec, IndexKeyExtractor> earlierExtractors,
       List<IndexGroup> earlierGroups) {
     this.catalog = catalog;
+    this.schemas = schemas;
     Set<byte[]> keyPrefixes = new TreeSet<>(Keys.ORDER.reversed());
     for (IndexDefinition index : catalog.definitions()) {
       if (index.state() != IndexState.FAILED) {
@@ -107,11 +111,16 @@ public final class IndexDeriver {
    * keeps the parser of each prefix whose indexes are the same.
    */
   public IndexDeriver withCatalog(IndexCatalog catalog) {
-    return new IndexDeriver(catalog, extractorsBySpec, groups);
+    return new IndexDeriver(
+        catalog, schemas.withCatalog(catalog.prefixes()), extractorsBySpec, groups);
   }
 
   public IndexCatalog getCatalog() {
     return catalog;
+  }
+
+  public RowSchemas getSchemas() {
+    return schemas;
   }
 
   /** Returns the number of indexes that cover {@code key}. */

@@ -10,6 +10,7 @@ import io.revmirror.server.consensus.RaftHandle;
 import io.revmirror.server.retrylock.ReplyReceiver;
 import io.revmirror.server.validation.PreparedWrites;
 import io.revmirror.server.validation.WritePreparer;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,10 @@ final class CommitDispatcher {
 
   @Nullable PreparedWrites prepareCommit(CommitRequest commit) {
     return preparer.prepareWrites(raft.getEngine(), commit);
+  }
+
+  void precheckRows(Consumer<BiConsumer<byte[], byte[]>> rowSource) {
+    preparer.precheckRows(raft.getEngine(), rowSource);
   }
 
   /**

@@ -30,7 +30,9 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -244,6 +246,11 @@ public final class StoreService {
                 recordCommit(failure.toFailure(), startNanos);
               }
             });
+  }
+
+  /** Checks the keys and values that a procedure may put against the schemas, on this thread. */
+  public void precheckRows(Consumer<BiConsumer<byte[], byte[]>> rowSource) {
+    commitDispatcher.precheckRows(rowSource);
   }
 
   /**

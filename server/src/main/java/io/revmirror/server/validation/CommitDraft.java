@@ -210,7 +210,9 @@ public final class CommitDraft implements RowReader {
       @Nullable StoredRow newRow,
       Consumer<IndexEntryChange> sink,
       Consumer<IndexEntryChange> updateSink) {
-
+    if (newRow != null) {
+      SchemaRules.requireValidRow(deriver.getSchemas(), newRow.key(), newRow.value(), meter);
+    }
     meter.chargeParsing(
         getValueBytes(replaced.row()) + getValueBytes(newRow),
         deriver.countIndexes(replaced.key()));

@@ -72,6 +72,14 @@ public final class CostMeter {
     return costNanos;
   }
 
+  long getRemainingNanos() {
+    return limitNanos - costNanos;
+  }
+
+  void chargeSchemaCheck(long nanos) {
+    charge(nanos);
+  }
+
   /** Declares that the work ahead is too much for an event loop. */
   public void markExpensive() {
     charge(MAX_INLINE_NANOS + 1);

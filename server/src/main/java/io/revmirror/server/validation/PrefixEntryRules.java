@@ -28,7 +28,7 @@ final class PrefixEntryRules {
     PrefixEntry stored =
         switch (requested.kind()) {
           case KEYSPACE -> KeyspaceRules.deriveEntry(pending.getCatalog().prefixes(), requested);
-          case SCHEMA -> requested;
+          case SCHEMA -> SchemaRules.resolveRequest(pending, requested);
         };
     return CatalogChange.ofPrefixEntry(pending.getCatalog().prefixes(), stored);
   }

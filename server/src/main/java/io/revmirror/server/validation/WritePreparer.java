@@ -7,8 +7,11 @@ import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.Write;
 import io.revmirror.server.index.IndexDeriver;
+import io.revmirror.server.schema.RowSchemas;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +65,26 @@ public final class WritePreparer {
       return PreparedWrites.EXPENSIVE;
     } catch (CommitException | ViewExpiredException e) {
       return null;
+    }
+  }
+
+  /**
+   * Checks the rows that {@code rowSource} passes on against the published schemas, so that the
+   * core loop finds the results. It stops once they prove expensive, since a worker then checks
+   * them.
+   */
+  public void precheckRows(Engine engine, Consumer<BiConsumer<byte[], byte[]>> rowSource) {
+    RowSchemas schemas;
+    try (EngineView view = engine.openView()) {
+      schemas = getDeriver(view.getCatalog()).getSchemas();
+    }
+    if (!schemas.isEmpty()) {
+      CostMeter meter = new CostMeter(CostMeter.MAX_INLINE_NANOS);
+      try {
+        rowSource.accept((key, value) -> SchemaRules.requireValidRow(schemas, key, value, meter));
+      } catch (CommitException | CostLimitException _) {
+        // Only the evaluation at the head of the log decides.
+      }
     }
   }
 

@@ -20,6 +20,7 @@ import io.revmirror.client.internal.read.ReadBackend;
 import io.revmirror.client.internal.read.SourceView;
 import io.revmirror.client.internal.read.StalenessBound;
 import io.revmirror.engine.model.IndexCatalog;
+import io.revmirror.engine.model.SchemaDefinition;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.security.CertificateStatus;
@@ -31,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The operations of {@link Client}, written once over a {@link ReadBackend}. */
@@ -196,6 +198,22 @@ abstract class AbstractClient implements Client {
       TransactionOptions options, byte[] prefix, Consumer<DeletionResult> progressListener) {
     return new PrefixDeletion(this::startJobTransaction, createBackoff(), options, prefix)
         .deleteRows(progressListener);
+  }
+
+  @Override
+  public final CommitResult<@Nullable Void> setSchema(
+      TransactionOptions options, String prefix, String document, LongConsumer progressListener) {
+    return Schemas.setSchema(this, options, prefix, document, progressListener);
+  }
+
+  @Override
+  public final CommitResult<@Nullable Void> dropSchema(TransactionOptions options, String prefix) {
+    return Schemas.dropSchema(this, options, prefix);
+  }
+
+  @Override
+  public final ReadResult<List<SchemaDefinition>> listSchemas() {
+    return Schemas.listSchemas(this);
   }
 
   @Override

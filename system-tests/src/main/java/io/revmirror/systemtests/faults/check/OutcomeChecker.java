@@ -20,6 +20,10 @@ final class OutcomeChecker {
     history.getEvents(Event.BulkWrite.class).forEach(this::checkBulkWrite);
     history.getEvents(Event.Resolution.class).forEach(this::checkResolution);
     checkAmbiguousAttempts();
+    for (Event.SchemaObservation rows : history.getEvents(Event.SchemaObservation.class)) {
+      verdict.recordCheck(
+          Promise.P14_SCHEMA, rows.satisfiesSchema(), "a row violates its schema", rows);
+    }
     for (Event.ForbiddenRequest request : history.getEvents(Event.ForbiddenRequest.class)) {
       verdict.recordCheck(
           Promise.ACCESS_CONTROL, request.wasDenied(), "a forbidden request succeeded", request);

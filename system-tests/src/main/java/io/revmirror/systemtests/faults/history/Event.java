@@ -134,6 +134,13 @@ public sealed interface Event {
     }
   }
 
+  /** The {@code numbers} of some rows, at a revision at which a schema limited them. */
+  record SchemaObservation(long revision, int maximum, List<Integer> numbers) implements Event {
+    public boolean satisfiesSchema() {
+      return numbers.stream().allMatch(number -> number <= maximum);
+    }
+  }
+
   /** The start of a fault. */
   record FaultStart(long timeNanos) implements Event {}
 

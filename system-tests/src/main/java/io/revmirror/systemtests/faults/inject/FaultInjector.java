@@ -54,7 +54,8 @@ public final class FaultInjector {
 
   /**
    * Injects {@code faultCount} faults, two on nodes and two on clients at a time, while an index is
-   * rebuilt repeatedly. The first failure ends all of them and leaves their effects.
+   * rebuilt repeatedly and a {@link RuleLoad} runs. The first failure ends all of them and leaves
+   * their effects.
    *
    * @param faultDelay how long each of the four threads waits before each of its faults
    */
@@ -65,7 +66,7 @@ public final class FaultInjector {
             Executors.newFixedThreadPool(TargetPool.MAX_CONCURRENT_FAULTS);
         ExecutorService clientThreads =
             Executors.newFixedThreadPool(TargetPool.MAX_CONCURRENT_FAULTS);
-        ExecutorService indexThread = Executors.newSingleThreadExecutor()) {
+        ExecutorService catalogThreads = Executors.newFixedThreadPool(1 + RuleLoad.THREAD_COUNT)) {
       AtomicInteger unstartedCount = new AtomicInteger(faultCount);
       AtomicInteger unfinishedCount = new AtomicInteger(faultCount);
       CompletableFuture<Boolean> completion = new CompletableFuture<>();
@@ -86,12 +87,15 @@ public final class FaultInjector {
                 });
       }
       Future<Boolean> rebuilds =
-          submitTask(indexThread, completion, () -> rebuildIndexUntil(completion));
+          submitTask(catalogThreads, completion, () -> rebuildIndexUntil(completion));
+      for (Callable<Boolean> task : new RuleLoad(fleet, new Random(seed)).createTasks(completion)) {
+        var _ = submitTask(catalogThreads, completion, task);
+      }
       try {
         completion.get();
         rebuilds.get();
       } finally {
-        List.of(nodeThreads, clientThreads, indexThread).forEach(ExecutorService::shutdownNow);
+        List.of(nodeThreads, clientThreads, catalogThreads).forEach(ExecutorService::shutdownNow);
       }
     }
   }

@@ -80,6 +80,7 @@ final class ForbiddenRequests implements AutoCloseable {
         prefixWriter.sendWrites();
         prefixWriter.sendReads();
         writer.sendIndexDrop();
+        writer.sendSchema();
         Thread.sleep(ROUND_DELAY);
       }
     }
@@ -135,6 +136,13 @@ final class ForbiddenRequests implements AutoCloseable {
         "dropIndex",
         ErrorCode.PERMISSION_DENIED,
         () -> javaClient.dropIndex(schema.getIndexName(Items.OWNER)));
+  }
+
+  private void sendSchema() {
+    recordJavaCall(
+        "setSchema",
+        ErrorCode.PERMISSION_DENIED,
+        () -> javaClient.setSchema(schema.getKeyPrefix(), "false"));
   }
 
   private ByteSequence encodeKey(String key) {

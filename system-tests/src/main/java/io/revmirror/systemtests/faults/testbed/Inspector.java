@@ -50,6 +50,10 @@ public final class Inspector implements Closeable {
     return history;
   }
 
+  public StoreClient getClient() {
+    return client;
+  }
+
   public void buildIndex(String field) {
     Progress.retryOperation(
         "the creation of the " + field + " index",

@@ -1,5 +1,6 @@
 package io.revmirror.systemtests.simulation.model;
 
+import io.revmirror.systemtests.faults.history.Event;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -48,6 +49,8 @@ public final class ClientHistory {
   public final List<Outcome> refusals = new ArrayList<>();
   public final List<Outcome> resolutions = new ArrayList<>();
   public final List<List<Notification>> notificationsByListener = new ArrayList<>();
+
+  public final List<Event.SchemaObservation> schemaObservations = new ArrayList<>();
 
   /** What processes that had seen a lost commit read or wrote after the rollback. */
   public final List<String> forkAccesses = new ArrayList<>();

@@ -10,6 +10,7 @@ import io.revmirror.engine.model.IndexState;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.server.service.StoreService;
+import io.revmirror.systemtests.faults.worker.BoundedRows;
 import io.revmirror.systemtests.simulation.model.ClientHistory;
 import io.revmirror.systemtests.simulation.model.ItemIndex;
 import io.revmirror.systemtests.simulation.model.ItemQuery;
@@ -30,6 +31,8 @@ import java.util.function.Supplier;
 public final class Workload {
   private static final int MAX_OPERATIONS_PER_APPLICATION = 24;
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
+
+  private static final BoundedRows BOUNDED_ROWS = new BoundedRows("bounded/");
 
   private final Scheduler scheduler;
   private final ClientHistory history;
@@ -205,6 +208,8 @@ public final class Workload {
       BulkJob.runJob(client, scheduler.getRandom());
     } else if (scheduler.drawBoolean(0.015)) {
       writes.changeRandomIndex(client);
+    } else if (scheduler.drawBoolean(0.1)) {
+      runSchemaOperation(application.directClient);
     } else if (scheduler.drawBoolean(0.08)) {
       runRevocation(application, client);
     } else {
@@ -219,6 +224,21 @@ public final class Workload {
         default -> writes.runTransaction(application, client);
       }
     }
+  }
+
+  private void runSchemaOperation(Client client) {
+    if (scheduler.drawBoolean(0.2)) {
+      BOUNDED_ROWS.changeSchema(client, scheduler.getRandom());
+    } else {
+      BOUNDED_ROWS.writeRow(client, scheduler.getRandom());
+    }
+    BOUNDED_ROWS
+        .observeRows(client)
+        .ifPresent(
+            observation -> {
+              SimulationLog.recordEvent("rows under a schema", observation);
+              history.schemaObservations.add(observation);
+            });
   }
 
   /** A read on every mirror directly after the barrier is the hardest case of P10. */

@@ -1,0 +1,37 @@
+# Checking values against schemas
+
+**Problem.** A job misspelled `expiresAt`, and a permission check granted access years after that date. The store must reject such a row from any writer,
+without letting a schema or a value stall the leader.
+
+## The library
+
+networknt's `json-schema-validator` 2.0.8 is maintained, implements 2020-12 and uses the Jackson 2 that the project has; its 3.x line needs Jackson 3. No other library was run.
+Reading its code showed what it does not bound or decide exactly:
+
+| Finding | Remedy |
+|---|---|
+| `java.util.regex` backtracks, and recurses for each repetition of a group. | RE2/J, after a translation of `\s`, `.`, `\u` and classes from ECMA-262. It does not limit `((a{999}){999}){999}`, so the translation counts atoms. |
+| 60 definitions that each name the next one twice take 2^60 steps. | Every keyword is wrapped, and charges a budget by the size of its node. Counting evaluation steps alone would miss a `maxLength` on 1 MiB. |
+| `{"$ref": "#"}` overflows the stack, and so can preloading a long chain of references. | Cycles are refused, references are resolved from a queue, and the wrapper limits the depth. |
+| `multipleOf` converts integers to doubles. `maximum` under `"type": "integer"` truncates `1e30` to a long. `const` and `uniqueItems` distinguish `1` from `1.0` inside containers. | The parser gives each number one exact node, and `multipleOf` uses decimals. |
+| `uniqueItems` compares the member values of an object, and takes quadratic time on colliding hashes. | Replaced. |
+| Unknown keywords and formats are ignored, as the specification allows. | Refused: `requierd` is the same mistake as `expireAt`. |
+
+The budget counts nominal time, as `CostMeter` does. A wall-clock limit would let a row pass on one leader and fail on the next.
+
+## Where a value is checked
+
+Every written row passes `CommitDraft.buildChangeSet`, under the catalog of its draft. That is on a client loop for a prepared write and on the worker for an expensive one.
+The core loop builds the draft again if a row has changed meanwhile, for a rejection, and for every cheap etcd write.
+
+| Option | Result |
+|---|---|
+| Send these to the worker | Not built: the worker takes one request at a time at the background rate, which would cap hot rows and etcd. |
+| Pass "already checked" along with the request | Needs a path for each of the three cases. |
+| Keep recent results by schema and value | Chosen. The receiving thread fills the table, and the core loop finds the result. A hit is charged like a check, so the table changes no decision. |
+
+## Existing rows
+
+An index build reads the pending state in each step, and commits each step, because its entries must agree with concurrent writes. A check needs neither: once its entry is
+committed, every write must satisfy the schema, so a row that passes at any later revision stays valid. It therefore scans published views, and commits its cursor every 2 s.
+A check has an id, because a drop, an invalid write behind the cursor and the same schema again would otherwise look like one uninterrupted check.

@@ -1,0 +1,188 @@
+package io.revmirror.server.schema;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.networknt.schema.Error;
+import com.networknt.schema.ExecutionContext;
+import com.networknt.schema.Schema;
+import com.networknt.schema.SchemaContext;
+import com.networknt.schema.SchemaException;
+import com.networknt.schema.SchemaLocation;
+import com.networknt.schema.SchemaRegistry;
+import com.networknt.schema.SchemaRegistryConfig;
+import com.networknt.schema.dialect.Dialect;
+import com.networknt.schema.dialect.DialectId;
+import com.networknt.schema.dialect.Dialects;
+import com.networknt.schema.format.Format;
+import com.networknt.schema.keyword.AnnotationKeyword;
+import com.networknt.schema.keyword.DynamicRefValidator;
+import com.networknt.schema.keyword.FormatKeyword;
+import com.networknt.schema.keyword.Keyword;
+import com.networknt.schema.keyword.KeywordValidator;
+import com.networknt.schema.keyword.RefValidator;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Compiles one document with the library. It refuses whatever the library would ignore or fetch,
+ * and wraps every keyword in a {@link MeteredValidator}.
+ */
+final class SchemaCompiler {
+  /** References with different spellings compile the same subschema again. */
+  private static final int MAX_KEYWORD_COUNT = 65_536;
+
+  /** The library knows these, but 2020-12 does not. */
+  private static final Set<String> FOREIGN_KEYWORDS =
+      Set.of(
+          "$recursiveAnchor",
+          "$recursiveRef",
+          "additionalItems",
+          "dependencies",
+          "discriminator",
+          "id",
+          "notAllowed",
+          "propertyDependencies");
+
+  private static final Schema META_SCHEMA =
+      SchemaRegistry.withDialect(Dialects.getDraft202012())
+          .getSchema(SchemaLocation.of(DialectId.DRAFT_2020_12));
+
+  private record Reference(JsonNode source, KeywordValidator validator) {}
+
+  private final ArrayDeque<Reference> unresolvedReferences = new ArrayDeque<>();
+  private int keywordCount;
+
+  private SchemaCompiler() {}
+
+  /** Throws a {@link SchemaException} that names the cause if {@code document} is refused. */
+  static Schema compileSchema(JsonNode document) {
+    JsonNode dialectId = document.path("$schema");
+    if (dialectId.isTextual() && !dialectId.textValue().startsWith(DialectId.DRAFT_2020_12)) {
+      throw new SchemaException(
+          "$schema is %s; omit it or use %s".formatted(dialectId, DialectId.DRAFT_2020_12));
+    }
+    List<Error> errors =
+        META_SCHEMA.validate(
+            document,
+            (ExecutionContext context) ->
+                context.executionConfig(config -> config.locale(Locale.ENGLISH)));
+    if (!errors.isEmpty()) {
+      throw new SchemaException(errors.getFirst().toString());
+    }
+    SchemaCompiler compiler = new SchemaCompiler();
+    Schema schema = compiler.createRegistry().getSchema(document);
+    compiler.resolveReferences();
+    return schema;
+  }
+
+  private SchemaRegistry createRegistry() {
+    Dialect standard = Dialects.getDraft202012();
+    Dialect.Builder dialect =
+        Dialect.builder(standard.getId())
+            .specificationVersion(standard.getSpecificationVersion())
+            .formats(AssertedFormats.listFormats())
+            .formatKeywordFactory(MeteredFormatKeyword::new)
+            .unknownKeywordFactory((name, _) -> createExtensionKeyword(name));
+    for (Keyword keyword : standard.getKeywords().values()) {
+      if (!FOREIGN_KEYWORDS.contains(keyword.getValue())) {
+        dialect.keyword(keyword instanceof FormatKeyword ? keyword : new MeteredKeyword(keyword));
+      }
+    }
+    // Preloading recurses along chains of references, so resolveReferences replaces it.
+    SchemaRegistryConfig config =
+        SchemaRegistryConfig.builder()
+            .locale(Locale.ENGLISH)
+            .preloadSchema(false)
+            .regularExpressionFactory(LinearPattern::new)
+            .build();
+    return SchemaRegistry.withDialect(
+        dialect.build(),
+        registry ->
+            registry
+                .schemaRegistryConfig(config)
+                .schemaLoader(
+                    loader ->
+                        loader.allow(
+                            iri -> {
+                              throw new SchemaException(
+                                  "a reference to " + iri + " leaves the document");
+                            })));
+  }
+
+  /** A misspelled keyword would otherwise check nothing. */
+  private Keyword createExtensionKeyword(String name) {
+    if (!name.startsWith("x-")) {
+      throw new SchemaException(
+          "'%s' is not a keyword of JSON Schema 2020-12; start an annotation with 'x-'"
+              .formatted(name));
+    }
+    return new MeteredKeyword(new AnnotationKeyword(name));
+  }
+
+  private void resolveReferences() {
+    ReferenceCycles cycles = new ReferenceCycles();
+    while (!unresolvedReferences.isEmpty()) {
+      Reference reference = unresolvedReferences.remove();
+      Schema target =
+          reference.validator() instanceof DynamicRefValidator dynamic
+              ? dynamic.getSchemaRef(new ExecutionContext()).getSchema()
+              : ((RefValidator) reference.validator()).getSchemaRef().getSchema();
+      if (target == null) {
+        throw new SchemaException(reference.validator().getSchemaLocation() + " names no schema");
+      }
+      if (reference.validator() instanceof RefValidator) {
+        cycles.addReference(reference.source(), target.getSchemaNode());
+      }
+    }
+    cycles.requireNoCycle();
+  }
+
+  private final class MeteredKeyword implements Keyword {
+    private final Keyword delegate;
+
+    MeteredKeyword(Keyword delegate) {
+      this.delegate = delegate;
+    }
+
+    @Override
+    public String getValue() {
+      return delegate.getValue();
+    }
+
+    @Override
+    public KeywordValidator newValidator(
+        SchemaLocation location, JsonNode value, Schema parent, SchemaContext context)
+        throws Exception {
+      if (++keywordCount > MAX_KEYWORD_COUNT) {
+        throw new SchemaException(
+            "its references expand to over " + MAX_KEYWORD_COUNT + " keywords");
+      }
+      KeywordValidator validator =
+          switch (getValue()) {
+            case "multipleOf" -> new ExactKeywords.MultipleOf(location, value, parent, context);
+            case "uniqueItems" -> new ExactKeywords.UniqueItems(location, value, parent, context);
+            default -> delegate.newValidator(location, value, parent, context);
+          };
+      if (validator instanceof RefValidator || validator instanceof DynamicRefValidator) {
+        unresolvedReferences.add(new Reference(parent.getSchemaNode(), validator));
+      }
+      return new MeteredValidator(validator, value);
+    }
+  }
+
+  /** The library accepts only a subclass as a replacement for {@code format}. */
+  private static final class MeteredFormatKeyword extends FormatKeyword {
+    MeteredFormatKeyword(Map<String, Format> formats) {
+      super(formats);
+    }
+
+    @Override
+    public KeywordValidator newValidator(
+        SchemaLocation location, JsonNode value, Schema parent, SchemaContext context) {
+      AssertedFormats.requireSupported(value);
+      return new MeteredValidator(super.newValidator(location, value, parent, context), value);
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package io.revmirror.server.schema;
+
+import io.revmirror.engine.Engine;
+import io.revmirror.engine.EngineView;
+import io.revmirror.engine.RowVisitor;
+import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.PrefixCatalog;
+import io.revmirror.engine.model.SchemaDefinition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+
+/**
+ * Compiles the published schemas on a worker of every node, and checks some rows with them. A new
+ * leader's first writes then wait neither for a compilation nor for classes to load. Confined to
+ * the core loop.
+ */
+public final class SchemaPreloader {
+  private static final int SAMPLE_ROW_COUNT = 8;
+  private static final int MAX_SAMPLE_BYTES = 4096;
+  private static final long WARM_UP_NANOS = 10_000_000;
+
+  private record Sample(String document, byte[] value) {}
+
+  private final Executor worker;
+  private RowSchemas schemas = new RowSchemas(PrefixCatalog.EMPTY);
+
+  /** Keeps the shared compilations reachable. Confined to the worker, as is the next field. */
+  private RowSchemas compiledSchemas = schemas;
+
+  private long remainingWarmUpNanos = WARM_UP_NANOS;
+
+  /** Takes a {@code worker} with one thread. */
+  public SchemaPreloader(Executor worker) {
+    this.worker = worker;
+  }
+
+  /** Call it periodically. */
+  @SuppressWarnings("ReferenceEquality")
+  public void preloadSchemas(Engine engine) {
+    try (EngineView view = engine.openView()) {
+      RowSchemas published = schemas.withCatalog(view.getCatalog().prefixes());
+      if (published != schemas && !(published.isEmpty() && schemas.isEmpty())) {
+        List<Sample> samples = collectSamples(view);
+        worker.execute(() -> compileSchemas(published, samples));
+      }
+      schemas = published;
+    }
+  }
+
+  private static List<Sample> collectSamples(EngineView view) {
+    List<Sample> samples = new ArrayList<>();
+    for (SchemaDefinition schema : SchemaDefinition.listDefinitions(view.getCatalog().prefixes())) {
+      schema
+          .document()
+          .ifPresent(
+              document -> {
+                RowVisitor collector =
+                    row ->
+                        row.value().length <= MAX_SAMPLE_BYTES
+                            && samples.add(new Sample(document, row.value()));
+                view.scanRows(
+                    KeyRange.ofPrefix(schema.prefix()), false, SAMPLE_ROW_COUNT, collector);
+              });
+    }
+    return samples;
+  }
+
+  private void compileSchemas(RowSchemas published, List<Sample> samples) {
+    if (published != compiledSchemas) {
+      published.compileAll();
+      compiledSchemas = published;
+    }
+    for (int index = 0; remainingWarmUpNanos > 0 && !samples.isEmpty(); index++) {
+      Sample sample = samples.get(index % samples.size());
+      remainingWarmUpNanos -=
+          1
+              + CompiledSchema.compileDocument(sample.document())
+                  .checkValue(sample.value(), remainingWarmUpNanos)
+                  .costNanos();
+    }
+  }
+}

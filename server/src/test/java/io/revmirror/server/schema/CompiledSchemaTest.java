@@ -1,0 +1,187 @@
+package io.revmirror.server.schema;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.revmirror.engine.extract.InvalidValueException;
+import java.util.HexFormat;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CompiledSchemaTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " | ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {"additionalProperties":false} | {"expiresAT":1} | member /expiresAT breaks rule #/additionalProperties
+          {"required":["a"]} | {} | member /a breaks rule #/required
+          {"properties":{"a":{"items":{"type":"string"}}}} | {"a":["",1]} | member /a/1 breaks rule #/properties/a/items/type
+          {"$ref":"#/$defs/a","$defs":{"a":{"maximum":1}}} | 2 | the value breaks rule #/$defs/a/maximum
+          {"unevaluatedProperties":false} | {"a":1} | member /a breaks rule #/unevaluatedProperties
+          {"format":"date-time"} | "2030-01-01 10:00" | #/format
+          {"format":"date-time"} | "2030-02-30T10:00:00Z" | #/format
+          {"format":"date-time"} | "2030-01-01T10:00:00.000000000Z" | valid
+          {"format":"uuid"} | "1" | #/format
+          {"multipleOf":2} | 9007199254740993 | #/multipleOf
+          {"multipleOf":0.01} | 19.99 | valid
+          {"type":"integer","maximum":5} | 1e30 | #/maximum
+          {"type":"integer","minimum":0} | 18446744073709551615.0 | valid
+          {"maximum":0.1} | 0.10000000000000000001 | #/maximum
+          {"const":{"a":1}} | {"a":1.0} | valid
+          {"enum":[[{"a":10}]]} | [{"a":1e1}] | valid
+          {"uniqueItems":true} | [{"a":1,"b":2},{"b":2.0,"a":1}] | #/uniqueItems
+          {"uniqueItems":true} | [1,"1",[1],true,"true",null,"null",{},[]] | valid
+          {"uniqueItems":true} | {"a":1,"b":1} | valid
+          {"x-note":1,"description":""} | 1 | valid
+          true | {"a":1,"a":1} | Duplicate field 'a'
+          true | {"a":{"b":1,"\\u0062":2}} | Duplicate field 'b'
+          true | text | invalid JSON
+          true | `` | the value is empty
+          true | {} {} | content follows
+          true | NaN | invalid JSON
+          true | 1e999999999 | exponent
+          true | 1e99999999999 | exponent
+          false | 1 | the value breaks
+          """)
+  void valueHasTheExpectedViolation(String document, String value, String expected) {
+    String violation = findViolation(document, value);
+
+    if (expected.equals("valid")) {
+      assertThat(violation).isNull();
+    } else {
+      assertThat(violation).contains(expected);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"22c1a122", "22eda08022", "22ff22", "efbbbf31", "fffe3100", "3100"})
+  void valueThatIsNotPlainUtf8IsInvalid(String hex) {
+    CompiledSchema schema = CompiledSchema.compileDocument("true");
+
+    assertThat(schema.checkValue(HexFormat.of().parseHex(hex), Long.MAX_VALUE).violation())
+        .contains("invalid JSON");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " | ",
+      textBlock =
+          """
+          ^a$ | a\\n | false
+          ^.$ | \\r | false
+          ^.$ | \\ud83d\\ude00 | true
+          ^\\\\s$ | \\u00a0 | true
+          ^\\\\S$ | \\ufeff | false
+          ^[^\\\\S]$ | \\u2003 | true
+          ^[\\\\s\\\\S]$ | \\n | true
+          ^[^]$ | \\n | true
+          [] | a | false
+          ^[[:a]+$ | [:a | true
+          ^\\\\d$ | \\u0660 | false
+          ^\\\\u00e9\\\\u{1F600}\\\\ud83d\\\\ude00$ | \\u00e9\\ud83d\\ude00\\ud83d\\ude00 | true
+          ^\\\\p{Letter}[\\\\P{Letter}]$ | \\u00e91 | true
+          ^\\\\cC$ | \\u0003 | true
+          ^(?<name>a{2}){2,}?$ | aaaaaa | true
+          b | abc | true
+          """)
+  void patternHasItsEcmaMeaning(String pattern, String text, boolean matches) {
+    assertThat(findViolation("{\"pattern\":\"" + pattern + "\"}", '"' + text + '"') == null)
+        .isEqualTo(matches);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " | ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {"$ref":"other.json"} | leaves the document
+          {"$defs":{"unused":{"$ref":"urn:example:other"}}} | leaves the document
+          {"$dynamicRef":"urn:example:other#a"} | leaves the document
+          {"$ref":"classpath:draft/2020-12/schema"} | leaves the document
+          {"$ref":"#/$defs/missing"} | cannot be resolved
+          {"$ref":"#/title","title":""} | must be object or boolean
+          {"$ref":"#"} | cycle
+          {"$defs":{"a":{"not":{"$ref":"#/$defs/b"}},"b":{"anyOf":[{"$ref":"#/$defs/a"}]}}} | cycle
+          {"properties":{"a":{"requierd":["a"]}}} | 'requierd' is not a keyword
+          {"additionalItems":false} | 'additionalItems' is not a keyword
+          {"type":"strng"} | /type
+          {"required":"a"} | /required
+          {"format":"datetime"} | format "datetime" is not one of
+          {"pattern":"(?=a)"} | lookaround
+          {"pattern":"(a)\\\\1"} | backreferences
+          {"pattern":"((a{999}){999}){999}"} | repetitions
+          {"patternProperties":{"(":true}} | missing closing )
+          {"$schema":"http://json-schema.org/draft-07/schema#"} | omit it or use
+          {"type":"object","type":"array"} | Duplicate field
+          [] | array found
+          """)
+  void documentIsRefusedWithItsCause(String document, String expected) {
+    assertThatThrownBy(() -> CompiledSchema.compileDocument(document))
+        .isInstanceOf(InvalidValueException.class)
+        .hasMessageContaining(expected);
+  }
+
+  @Test
+  void patternThatWouldBacktrackIsLinear() {
+    assertThat(findViolation("{\"pattern\":\"^(a+)+$\"}", '"' + "a".repeat(500_000) + "!\""))
+        .contains("#/pattern");
+  }
+
+  @Test
+  void exponentialReferencesEndAtTheCostLimit() {
+    String definitions =
+        IntStream.range(0, 60)
+            .mapToObj(
+                level ->
+                    "\"%d\":{\"allOf\":[{\"$ref\":\"#/$defs/%2$d\"},{\"$ref\":\"#/$defs/%2$d\"}]},"
+                        .formatted(level, level + 1))
+            .collect(joining());
+    String document = "{\"$ref\":\"#/$defs/0\",\"$defs\":{" + definitions + "\"60\":true}}";
+
+    assertThat(findViolation(document, "1")).contains("exceeds the limit of 200 ms");
+  }
+
+  @Test
+  void recursionFollowsTheDeepestValueAndNoFurther() {
+    String recursive = "{\"anyOf\":[{\"items\":{\"$ref\":\"#\"}}]}";
+
+    assertThat(findViolation(recursive, "[".repeat(64) + "]".repeat(64))).isNull();
+    assertThat(findViolation(recursive, "[".repeat(9999) + "]".repeat(9999))).contains("depth");
+    assertThat(findViolation("{\"$dynamicAnchor\":\"a\",\"$dynamicRef\":\"#a\"}", "1"))
+        .contains("nests more than 256");
+  }
+
+  @Test
+  void largestValueFitsTheCostLimit() {
+    String value =
+        IntStream.range(0, 100_000)
+            .mapToObj(id -> "\"u" + id + '"')
+            .collect(joining(",", "[", "]"));
+    String document =
+        "{\"uniqueItems\":true,\"items\":{\"type\":\"string\",\"pattern\":\"^u[0-9]{1,9}$\"}}";
+
+    assertThat(findViolation(document, value)).isNull();
+  }
+
+  @Test
+  void checkThatStopsAtTheCallersLimitCostsMoreThanIt() {
+    CompiledSchema schema = CompiledSchema.compileDocument("{\"items\":{\"type\":\"integer\"}}");
+    byte[] value = ("[" + "1,".repeat(999) + "1]").getBytes(UTF_8);
+
+    assertThat(RecentResults.checkValue(schema, value, 50_000).costNanos()).isGreaterThan(50_000);
+    assertThat(RecentResults.checkValue(schema, value, Long.MAX_VALUE).violation()).isNull();
+  }
+
+  private static String findViolation(String document, String value) {
+    return CompiledSchema.compileDocument(document)
+        .checkValue(value.getBytes(UTF_8), Long.MAX_VALUE)
+        .violation();
+  }
+}
