@@ -44,6 +44,9 @@ final class LockQueue {
    */
   @Nullable SpaceKey deferredPosition;
 
+  /** Where {@link LockedHashes} counts the current lock. */
+  int hashSlot;
+
   private final ArrayDeque<LockWaiter> parkedWaiters = new ArrayDeque<>(0);
   private final ArrayDeque<LockWaiter> waiters = new ArrayDeque<>(2);
   private final ArrayDeque<LockRequest> lockRequests = new ArrayDeque<>(2);

@@ -1,5 +1,7 @@
 package io.revmirror.server.retrylock;
 
+import java.util.function.Supplier;
+import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.commit.ReadRange;
@@ -39,6 +41,12 @@ final class LockTable {
    * are.
    */
   private final TreeMap<SpaceKey, LockQueue> slowRangeQueues = new TreeMap<>();
+
+  private final LockedHashes lockedHashes;
+
+  LockTable(Supplier<IndexCatalog> catalog) {
+    lockedHashes = new LockedHashes(catalog);
+  }
 
   /** Returns the queue of {@code range}, which is created if there is none. */
   LockQueue openQueue(ReadRange range) {
@@ -109,7 +117,9 @@ final class LockTable {
 
   void acquireLock(LockQueue queue, KeyRange range) {
     queue.acquireLock(range);
-    if (!isSingleKey(range)) {
+    boolean isSingleKey = isSingleKey(range);
+    queue.hashSlot = lockedHashes.addLock(queue.start.space(), range, isSingleKey);
+    if (!isSingleKey) {
       rangeLocks.put(queue.start, queue);
       if (queue.hasEscalatedHolder()) {
         escalatedRangeLocks.add(queue);
@@ -119,6 +129,7 @@ final class LockTable {
 
   void releaseLock(LockQueue queue) {
     queue.releaseLock();
+    lockedHashes.removeLock(queue.hashSlot);
     rangeLocks.remove(queue.start);
     escalatedRangeLocks.remove(queue);
   }
@@ -147,7 +158,7 @@ final class LockTable {
     if (changes.hasRangeDeletion() && tryDeferRangeDeletion(changes, deferral)) {
       return true;
     }
-    return !queues.isEmpty()
+    return lockedHashes.mayBeLocked(changes)
         && changes.changesPosition(
             (space, position) -> tryDeferAt(new SpaceKey(space, position), deferral));
   }

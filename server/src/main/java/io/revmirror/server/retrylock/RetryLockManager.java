@@ -52,7 +52,7 @@ public final class RetryLockManager {
   private static final int MAX_WAITER_COUNT = 1 << 16;
   private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  private final LockTable locks = new LockTable();
+  private final LockTable locks;
   private final SlowHolderPolicy policy = new SlowHolderPolicy();
 
   /** The waiters that hold no lock yet. */
@@ -80,6 +80,7 @@ public final class RetryLockManager {
       EventLoop coreLoop,
       Consumer<Operation> priorityQueue) {
     this.pending = pending;
+    this.locks = new LockTable(pending::getCatalog);
     this.batcher = batcher;
     this.environment = environment;
     this.coreLoop = coreLoop;
