@@ -1,5 +1,6 @@
 package io.revmirror.server.state;
 
+import org.jspecify.annotations.Nullable;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 
@@ -51,6 +52,9 @@ final class OutcomeBlock {
     }
   }
 
+  /** The state of a cursor at an entry, which ends at {@code endOffset}. */
+  private record Bookmark(int entryCount, int endOffset, long sequence, long baseValue) {}
+
   /** Room for an inserted entry, and for the two that are encoded relative to it. */
   private static final int INSERTION_BYTES = 63;
 
@@ -62,6 +66,9 @@ final class OutcomeBlock {
   private int size;
   private long lastSequence;
   private long lastValue;
+
+  /** The last insertion. The next one usually follows it, as a queue that was overtaken drains. */
+  private @Nullable Bookmark bookmark;
 
   OutcomeBlock(int capacityBytes) {
     encoded = new ByteWriter(capacityBytes);
@@ -130,7 +137,7 @@ final class OutcomeBlock {
 
   /** Returns the value of {@code sequence}, or {@link OutcomeTable#ABSENT}. */
   long findValue(long sequence) {
-    Cursor cursor = openCursor();
+    Cursor cursor = openCursorBefore(sequence);
     while (cursor.moveToNext()) {
       if (cursor.sequence >= sequence) {
         return cursor.sequence == sequence ? cursor.value : OutcomeTable.ABSENT;
@@ -141,10 +148,10 @@ final class OutcomeBlock {
 
   /** Returns a copy with the entry of {@code sequence}, which must not exceed the last one. */
   OutcomeBlock withEntry(long sequence, long value) {
-    Cursor cursor = openCursor();
-    int prefixBytes = 0;
-    long prefixSequence = 0;
-    long prefixValue = 0;
+    Cursor cursor = openCursorBefore(sequence);
+    int prefixBytes = cursor.reader.getPosition();
+    long prefixSequence = cursor.sequence;
+    long prefixValue = cursor.baseValue;
     while (cursor.moveToNext() && cursor.sequence < sequence) {
       prefixBytes = cursor.reader.getPosition();
       prefixSequence = cursor.sequence;
@@ -156,6 +163,7 @@ final class OutcomeBlock {
     copy.lastSequence = prefixSequence;
     copy.lastValue = prefixValue;
     copy.appendEntry(sequence, value);
+    copy.bookmark = new Bookmark(copy.size, copy.encoded.getSize(), sequence, copy.lastValue);
     if (cursor.sequence > sequence) {
       copy.appendEntry(cursor.sequence, cursor.value);
     }
@@ -166,7 +174,7 @@ final class OutcomeBlock {
   /** Returns a copy of the entries above {@code sequence}. */
   OutcomeBlock copyEntriesAfter(long sequence) {
     OutcomeBlock copy = new OutcomeBlock(encoded.getSize());
-    for (Cursor cursor = openCursor(); cursor.moveToNext(); ) {
+    for (Cursor cursor = openCursorBefore(sequence); cursor.moveToNext(); ) {
       if (cursor.sequence > sequence) {
         copy.appendEntry(cursor.sequence, cursor.value);
         copyRemainingEntries(cursor, copy);
@@ -194,7 +202,15 @@ final class OutcomeBlock {
     target.lastValue = lastValue;
   }
 
-  private Cursor openCursor() {
-    return new Cursor(new ByteReader(encoded.getBuffer(), 0, encoded.getSize()), size);
+  /** Returns a cursor that has passed no entry from {@code sequence} on. */
+  private Cursor openCursorBefore(long sequence) {
+    Cursor cursor = new Cursor(new ByteReader(encoded.getBuffer(), 0, encoded.getSize()), size);
+    if (bookmark != null && bookmark.sequence() < sequence) {
+      cursor.reader.skipBytes(bookmark.endOffset());
+      cursor.remainingCount -= bookmark.entryCount();
+      cursor.sequence = bookmark.sequence();
+      cursor.baseValue = bookmark.baseValue();
+    }
+    return cursor;
   }
 }

@@ -85,7 +85,9 @@ final class OutcomeTable {
     }
     OutcomeBlock block = blocks.get(index).withEntry(sequence, value);
     if (block.getSize() < 2 * FULL_BLOCK_SIZE) {
-      replaceBlocks(index, index + 1, List.of(block));
+      OutcomeBlock replaced = blocks.set(index, block);
+      size += block.getSize() - replaced.getSize();
+      encodedBytes += block.getEncodedBytes() - replaced.getEncodedBytes();
     } else {
       OutcomeTable halves = new OutcomeTable();
       block.visitEntries(halves::appendEntry);
