@@ -11,6 +11,10 @@ import java.util.function.Consumer;
  */
 public final class EncodedChanges {
   private static final int[] NO_OFFSETS = {};
+  private static final int CACHE_LINE_BYTES = 64;
+
+  /** The processor itself prefetches the rest of a longer copy. */
+  private static final int MAX_PREFETCH_BYTES = 512;
 
   private final long provisionalRevision;
   private byte[] bytes = {};
@@ -39,6 +43,17 @@ public final class EncodedChanges {
     changes.bytes = writer.getBuffer();
     changes.endOffset = writer.getSize();
     return changes;
+  }
+
+  /** Loads the first bytes into the cache, and returns a meaningless sum. */
+  public int prefetchBytes() {
+    int sum = 0;
+    for (int offset = Math.min(endOffset, MAX_PREFETCH_BYTES) - 1;
+        offset >= 0;
+        offset -= CACHE_LINE_BYTES) {
+      sum += bytes[offset];
+    }
+    return sum;
   }
 
   /** Returns true if {@code createRevision} is provisional, and belongs at {@code offset}. */

@@ -1,5 +1,6 @@
 package io.revmirror.server.service;
 
+import java.util.function.ObjLongConsumer;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.ViewExpiredException;
 import io.revmirror.engine.batch.ChangeBatch;
@@ -126,9 +127,11 @@ final class ClientConnection {
       case MirrorProgress progress ->
           raft.executeOnCoreLoop(
               driver -> driver.getLeadership().recordProgress(requester.clientId(), progress));
-      case OpenSession _, ResolveRequest _ ->
-          dispatcher.submitRequest(
-              connection, requester, request, null, () -> {}, inFlight.beginRequest(requestId, 0));
+      case OpenSession _, ResolveRequest _ -> {
+        Consumer<Message> sender = inFlight.beginRequest(requestId, 0);
+        dispatcher.submitRequest(
+            connection, requester, request, null, (reply, _) -> sender.accept(reply));
+      }
       case TraceRequest trace ->
           new TraceResponder(raft, connection.getEventLoop(), timeline)
               .answerRequest(trace, inFlight.beginRequest(requestId, 0, true));
@@ -258,29 +261,23 @@ final class ClientConnection {
     if (admission != null) {
       window.onRequest(admission, startNanos);
     }
-    AtomicLong submittedNanos = new AtomicLong(startNanos);
     long sequence = commit.transactionId().sequence();
-    Consumer<Message> receiver =
-        inFlight
-            .beginRequest(requestId, requestBytes, commit.allowsDelayedReply())
-            .andThen(
-                reply -> {
-                  store.recordCommit(reply, startNanos);
-                  timeline.recordAttempt(sequence, startNanos, submittedNanos.get(), getNanoTime());
-                });
+    Consumer<Message> sender =
+        inFlight.beginRequest(requestId, requestBytes, commit.allowsDelayedReply());
+    ObjLongConsumer<Message> receiver =
+        (reply, submittedNanos) -> {
+          sender.accept(reply);
+          store.recordCommit(reply, startNanos);
+          timeline.recordAttempt(sequence, startNanos, submittedNanos, getNanoTime());
+        };
     if (isAdmitted) {
       dispatcher.submitRequest(
-          connection,
-          requester,
-          commit,
-          dispatcher.prepareCommit(commit),
-          () -> submittedNanos.set(getNanoTime()),
-          receiver);
+          connection, requester, commit, dispatcher.prepareCommit(commit), receiver);
     } else {
       receiver.accept(
           new Failure(
               ErrorCode.OVERLOADED,
-              "node " + store.getNodeId() + " has too many request bytes in flight"));
+              "node " + store.getNodeId() + " has too many request bytes in flight"), startNanos);
     }
   }
 

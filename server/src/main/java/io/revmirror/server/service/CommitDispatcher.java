@@ -1,5 +1,9 @@
 package io.revmirror.server.service;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ObjLongConsumer;
+import io.revmirror.protocol.commit.Admission;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.commit.CommitDeferred;
 import io.revmirror.protocol.commit.CommitRequest;
@@ -19,9 +23,19 @@ import org.jspecify.annotations.Nullable;
  * a commit are prepared on the way, off the core loop. Thread-safe.
  */
 final class CommitDispatcher {
+  /** This many prefetched requests fit into the second-level cache with room to spare. */
+  private static final int PREFETCH_GROUP_SIZE = 64;
+
   private final RaftHandle raft;
   private final WritePreparer preparer;
   private final ReplyBatcher replyBatcher;
+
+  /** The requests that wait for the core loop. A task is queued there unless it is empty. */
+  private List<Submission> submissions = new ArrayList<>();
+
+  /** Written so that the compiler keeps the loads of a prefetch. Confined to the core loop. */
+  @SuppressWarnings({"UnusedVariable", "FieldCanBeLocal"})
+  private long prefetchSum;
 
   CommitDispatcher(RaftHandle raft) {
     this.raft = raft;
@@ -38,31 +52,111 @@ final class CommitDispatcher {
   }
 
   /**
-   * Runs {@code onSubmitted} and submits {@code request}, on the core loop. {@code receiver} runs
-   * on the connection's loop.
+   * Submits {@code request} on the core loop. {@code receiver} runs on the connection's loop, with
+   * the reply and the time of that submission.
    */
   void submitRequest(
       Connection connection,
       Requester requester,
       Message request,
       @Nullable PreparedWrites prepared,
-      Runnable onSubmitted,
-      Consumer<Message> receiver) {
-    ReplyReceiver batchedReceiver =
-        replyBatcher.createReceiver(connection, receiver, createDeferralNotice(request));
-    Consumer<RaftDriver> task =
-        driver -> {
-          onSubmitted.run();
-          driver.getLeadership().submitRequest(requester, request, prepared, batchedReceiver);
-        };
-    raft.executeOnCoreLoop(task);
+      ObjLongConsumer<Message> receiver) {
+    if (addSubmission(new Submission(connection, requester, request, prepared, receiver))) {
+      raft.executeOnCoreLoop(this::submitWaitingRequests);
+    }
   }
 
-  private static @Nullable Message createDeferralNotice(Message request) {
-    return request instanceof CommitRequest commit
-            && commit.admission() != null
-            && commit.admission().isBusy()
-        ? new CommitDeferred(commit.transactionId())
-        : null;
+  /** Returns whether {@code submission} is the first that waits. */
+  private synchronized boolean addSubmission(Submission submission) {
+    submissions.add(submission);
+    return submissions.size() == 1;
+  }
+
+  private synchronized List<Submission> removeSubmissions() {
+    List<Submission> removed = submissions;
+    submissions = new ArrayList<>();
+    return removed;
+  }
+
+  /**
+   * A request is in the cache of another processor, as some 20 objects. One at a time, fetching
+   * those would take longer than deciding it, but the misses of a group overlap.
+   */
+  private void submitWaitingRequests(RaftDriver driver) {
+    List<Submission> waiting = removeSubmissions();
+    long nowNanos = raft.getContext().getNanoTime();
+    for (int start = 0; start < waiting.size(); start += PREFETCH_GROUP_SIZE) {
+      int end = Math.min(waiting.size(), start + PREFETCH_GROUP_SIZE);
+      long sum = 0;
+      for (int index = start; index < end; index++) {
+        sum += waiting.get(index).prefetchRequest();
+      }
+      for (int index = start; index < end; index++) {
+        PreparedWrites prepared = waiting.get(index).prepared;
+        sum += prepared == null ? 0 : prepared.prefetchArrays();
+      }
+      prefetchSum = sum;
+      for (int index = start; index < end; index++) {
+        Submission submission = waiting.get(index);
+        submission.submittedNanos = nowNanos;
+        driver
+            .getLeadership()
+            .submitRequest(
+                submission.requester, submission.request, submission.prepared, submission);
+      }
+    }
+  }
+
+  /** One request, which passes its reply to the loop of its connection. */
+  private final class Submission implements ReplyReceiver {
+    final Connection connection;
+    final Requester requester;
+    final Message request;
+    final @Nullable PreparedWrites prepared;
+    final ObjLongConsumer<Message> receiver;
+    long submittedNanos;
+
+    Submission(
+        Connection connection,
+        Requester requester,
+        Message request,
+        @Nullable PreparedWrites prepared,
+        ObjLongConsumer<Message> receiver) {
+      this.connection = connection;
+      this.requester = requester;
+      this.request = request;
+      this.prepared = prepared;
+      this.receiver = receiver;
+    }
+
+    @Override
+    public void accept(Message reply) {
+      replyBatcher.addReply(
+          connection.getEventLoop(), () -> receiver.accept(reply, submittedNanos));
+    }
+
+    @Override
+    public void onDeferred() {
+      if (request instanceof CommitRequest commit
+          && commit.admission() != null
+          && commit.admission().isBusy()) {
+        Message notice = new CommitDeferred(commit.transactionId());
+        replyBatcher.addReply(
+            connection.getEventLoop(), () -> connection.send(Connection.PUSH_REQUEST_ID, notice));
+      }
+    }
+
+    /** Loads the objects that every decision reads, and returns a meaningless sum. */
+    long prefetchRequest() {
+      if (!(request instanceof CommitRequest commit) || prepared == null) {
+        return 0;
+      }
+      Admission admission = commit.admission();
+      return commit.transactionId().sequence()
+          + commit.timing().latencyMicros()
+          + commit.reason().length()
+          + (admission == null ? 0 : admission.deadlineNanos())
+          + prepared.changes().revision();
+    }
   }
 }

@@ -23,30 +23,8 @@ final class ReplyBatcher {
     this.coreLoop = coreLoop;
   }
 
-  /**
-   * Returns a receiver that passes the reply to {@code sender} on the loop of {@code connection}.
-   * If the request is deferred, it pushes {@code deferralNotice}.
-   */
-  ReplyReceiver createReceiver(
-      Connection connection, Consumer<Message> sender, @Nullable Message deferralNotice) {
-    return new ReplyReceiver() {
-      @Override
-      public void accept(Message reply) {
-        addReply(connection.getEventLoop(), () -> sender.accept(reply));
-      }
-
-      @Override
-      public void onDeferred() {
-        if (deferralNotice != null) {
-          addReply(
-              connection.getEventLoop(),
-              () -> connection.send(Connection.PUSH_REQUEST_ID, deferralNotice));
-        }
-      }
-    };
-  }
-
-  private void addReply(EventLoop clientLoop, Runnable replySender) {
+  /** Runs {@code replySender} on {@code clientLoop}, after those that were added earlier. */
+  void addReply(EventLoop clientLoop, Runnable replySender) {
     coreLoop.checkThread();
     if (repliesByLoop.isEmpty()) {
       coreLoop.execute(this::flushReplies);

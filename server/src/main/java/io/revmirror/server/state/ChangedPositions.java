@@ -70,6 +70,13 @@ public final class ChangedPositions {
     return -1;
   }
 
+  /** Loads both ends of each array into the cache, and returns a meaningless sum. */
+  public int prefetchArrays() {
+    return bytes.length == 0 || table.length == 0
+        ? 0
+        : table[table.length - 1] + bytes[bytes.length - 1];
+  }
+
   byte[] getBuffer() {
     return bytes;
   }

@@ -228,6 +228,12 @@ public final class ChangeSet {
     builder.addChanges(encoded);
   }
 
+  int prefetchArrays() {
+    return positions.prefetchArrays()
+        + entryUpdates.getPositions().prefetchArrays()
+        + encoded.prefetchBytes();
+  }
+
   /** The row changes come first, so they have the same indexes in both lists. */
   private ChangedPositions collectPositions(ChangedPositions target) {
     for (RowChange change : evaluatedRowChanges) {

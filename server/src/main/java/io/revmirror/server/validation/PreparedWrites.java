@@ -32,6 +32,13 @@ public record PreparedWrites(
       new PreparedWrites(
           0, IndexCatalog.EMPTY, List.of(), new int[0], null, ChangeSet.EMPTY, Long.MAX_VALUE);
 
+  /** Loads what accepting these writes reads into the cache, and returns a meaningless sum. */
+  public int prefetchArrays() {
+    return keyHashes.length
+        + (readHashes == null ? 0 : readHashes[readHashes.length - 1])
+        + changes.prefetchArrays();
+  }
+
   /** An index id fixes the specification, so only a state, a phase or a cursor can differ. */
   boolean isValidFor(IndexCatalog laterCatalog) {
     List<IndexDefinition> definitions = laterCatalog.definitions();
