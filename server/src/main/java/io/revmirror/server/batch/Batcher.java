@@ -30,6 +30,7 @@ public final class Batcher {
   /** A batch takes no further commit once it has this size. */
   private static final int TARGET_BATCH_BYTES = 256 << 10;
 
+  private final ReplicatedState state;
   private final PendingState pending;
   private final CheckpointTrigger checkpoints;
   private final Environment environment;
@@ -50,6 +51,7 @@ public final class Batcher {
       Environment environment,
       Consumer<ChangeBatch> proposer) {
     EngineView applied = state.getEngine().getWriterView();
+    this.state = state;
     this.pending = pending;
     this.checkpoints =
         new CheckpointTrigger(
@@ -155,6 +157,7 @@ public final class Batcher {
             () -> spacing.recordLatency(environment.nanoTime() - proposalNanos), _ -> {}));
     inFlight.add(open);
     open = new PendingBatch(batch.getRevision(), batch.getHistoryHash(), openBatchWriter);
+    state.recordProposal(batch);
     proposer.accept(batch);
   }
 

@@ -1,5 +1,8 @@
 package io.revmirror.server.state;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.Objects;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.batch.ChangeBatch;
@@ -33,6 +36,10 @@ public final class ReplicatedState {
 
   private IndexCatalog catalog;
   private long appliedRevision;
+
+  /** The history hashes of the proposed batches whose commits are already in {@code window}. */
+  private final Queue<Long> acceptedHistoryHashes = new ArrayDeque<>();
+
   private long bytesSinceCheckpoint;
   private volatile long compactRevision;
   private volatile ClusterHistory history;
@@ -71,6 +78,7 @@ public final class ReplicatedState {
 
   /** {@code onHistoryUpdated} runs as soon as {@link #getHistory} covers {@code batch}. */
   public BatchMark apply(ChangeBatch batch, Runnable onHistoryUpdated) {
+    requireOwnBatchIfAccepted(batch);
     BatchMetadata metadata = BatchMetadata.decode(batch);
     SkippedRange range = metadata.skippedRange();
     history = metadata.extendHistory(history, batch.getBaseRevision());
@@ -197,15 +205,23 @@ public final class ReplicatedState {
 
   /**
    * Returns the window for a leader to record its accepted commits in. {@link #apply} skips those,
-   * so {@link #discardAcceptedCommits} must precede any batch of another term.
+   * and throws for a batch of another term unless {@link #discardAcceptedCommits} has preceded it.
    */
   public ConflictWindow getConflictWindow() {
     return window;
   }
 
+  /** Declares that {@code batch} holds the next of the accepted commits. */
+  public void recordProposal(ChangeBatch batch) {
+    if (batch.hasCommits()) {
+      acceptedHistoryHashes.add(batch.getHistoryHash());
+    }
+  }
+
   /** Removes the commits that have not been applied from the conflict window. */
   public void discardAcceptedCommits() {
     window.truncateTo(appliedRevision);
+    acceptedHistoryHashes.clear();
   }
 
   /**
@@ -230,6 +246,17 @@ public final class ReplicatedState {
   public void rebuildConflictWindow(History batches, Executor coreLoop) {
     new ConflictWindowRebuild(conflictWindowBytes, catalog, initialRevision)
         .start(batches, rebuilt -> coreLoop.execute(() -> attachRebuiltWindow(rebuilt)));
+  }
+
+  /** Otherwise the window would hold other changes at the revisions of {@code batch}. */
+  private void requireOwnBatchIfAccepted(ChangeBatch batch) {
+    if (batch.hasCommits()
+        && window.getRevision() > appliedRevision
+        && !Objects.equals(acceptedHistoryHashes.poll(), batch.getHistoryHash())) {
+      throw new IllegalStateException(
+          "%s differs from the commits that this leader has accepted through revision %d"
+              .formatted(batch, window.getRevision()));
+    }
   }
 
   private void attachRebuiltWindow(ConflictWindow rebuilt) {
