@@ -1,5 +1,7 @@
 package io.revmirror.server.retrylock;
 
+import java.util.PriorityQueue;
+import java.util.function.LongSupplier;
 import io.revmirror.protocol.runtime.Cancellable;
 import io.revmirror.protocol.runtime.EventLoop;
 import java.util.HashMap;
@@ -8,24 +10,47 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The current retry locks of a {@link RetryLockManager}, with their expiry timers. A token is the
+ * The current retry locks of a {@link RetryLockManager}, which share one expiry timer. A token is the
  * time at which it was issued, so that even a late retry tells how long it took.
  */
 final class GrantTable {
-  private final Map<Long, LockRequest> holdersByToken = new HashMap<>();
-  private final Map<Long, Cancellable> expiriesByToken = new HashMap<>();
+  private static final class Grant {
+    final LockRequest holder;
+    boolean canExpire = true;
+
+    Grant(LockRequest holder) {
+      this.holder = holder;
+    }
+  }
+
+  private record Expiry(long token, long dueNanos) {}
+
+  private final Map<Long, Grant> grantsByToken = new HashMap<>();
+
+  /** Also holds canceled expiries, which are dropped when they reach its head. */
+  private final PriorityQueue<Expiry> expiries =
+      new PriorityQueue<>(
+          (first, second) ->
+              first.dueNanos() != second.dueNanos()
+                  ? Long.compare(first.dueNanos(), second.dueNanos())
+                  : Long.compare(first.token(), second.token()));
+
   private final EventLoop coreLoop;
+  private final LongSupplier elapsedClock;
   private final LongConsumer onExpired;
+  private Cancellable timer = () -> {};
+  private long timerNanos = Long.MAX_VALUE;
   private long lastToken;
 
   /** Creates a table that passes the token of each expired retry lock to {@code onExpired}. */
-  GrantTable(EventLoop coreLoop, LongConsumer onExpired) {
+  GrantTable(EventLoop coreLoop, LongSupplier elapsedClock, LongConsumer onExpired) {
     this.coreLoop = coreLoop;
+    this.elapsedClock = elapsedClock;
     this.onExpired = onExpired;
   }
 
   int getSize() {
-    return holdersByToken.size();
+    return grantsByToken.size();
   }
 
   /**
@@ -35,8 +60,7 @@ final class GrantTable {
   long addGrant(LockRequest holder, long elapsedNanos) {
     long token = Math.max(lastToken + 1, elapsedNanos);
     lastToken = token;
-    expiriesByToken.put(token, () -> {});
-    holdersByToken.put(token, holder);
+    grantsByToken.put(token, new Grant(holder));
     return token;
   }
 
@@ -44,28 +68,61 @@ final class GrantTable {
   void startExpiry(long token, RetryEstimate estimate, long elapsedNanos) {
     long usableNanos = estimate.deadlineNanos() - elapsedNanos + estimate.getRetryNanos();
     long holdNanos = Math.clamp(usableNanos, RetryEstimate.MIN_HOLD_NANOS, estimate.getHoldNanos());
-    expiriesByToken.computeIfPresent(
-        token, (_, _) -> coreLoop.schedule(holdNanos, () -> onExpired.accept(token)));
+    if (canExpire(token)) {
+      expiries.add(new Expiry(token, elapsedNanos + holdNanos));
+      scheduleTimer(elapsedNanos + holdNanos, elapsedNanos);
+    }
   }
 
-  /** Makes the retry lock last until it is removed. Returns false if it has no expiry timer. */
+  /** Makes the retry lock last until it is removed. Returns false if it could not expire anyway. */
   boolean cancelExpiry(long token) {
-    Cancellable expiry = expiriesByToken.remove(token);
-    if (expiry != null) {
-      expiry.cancel();
+    Grant grant = grantsByToken.get(token);
+    if (grant == null || !grant.canExpire) {
+      return false;
     }
-    return expiry != null;
+    grant.canExpire = false;
+    return true;
   }
 
   /** Removes the retry lock and returns its holder, or null if {@code token} is not current. */
   @Nullable LockRequest removeGrant(long token) {
-    cancelExpiry(token);
-    return holdersByToken.remove(token);
+    Grant grant = grantsByToken.remove(token);
+    return grant == null ? null : grant.holder;
   }
 
   void clear() {
-    expiriesByToken.values().forEach(Cancellable::cancel);
-    expiriesByToken.clear();
-    holdersByToken.clear();
+    timer.cancel();
+    expiries.clear();
+    grantsByToken.clear();
+  }
+
+  private boolean canExpire(long token) {
+    Grant grant = grantsByToken.get(token);
+    return grant != null && grant.canExpire;
+  }
+
+  /** Makes the timer run at {@code dueNanos} or earlier. */
+  private void scheduleTimer(long dueNanos, long elapsedNanos) {
+    if (dueNanos < timerNanos) {
+      timer.cancel();
+      timerNanos = dueNanos;
+      timer = coreLoop.schedule(dueNanos - elapsedNanos, this::expireDueGrants);
+    }
+  }
+
+  private void expireDueGrants() {
+    timerNanos = Long.MAX_VALUE;
+    long elapsedNanos = elapsedClock.getAsLong();
+    for (Expiry next = expiries.peek(); next != null; next = expiries.peek()) {
+      boolean isCurrent = canExpire(next.token());
+      if (isCurrent && next.dueNanos() > elapsedNanos) {
+        scheduleTimer(next.dueNanos(), elapsedNanos);
+        return;
+      }
+      expiries.remove();
+      if (isCurrent) {
+        onExpired.accept(next.token());
+      }
+    }
   }
 }

@@ -45,7 +45,7 @@ final class LockQueue {
   @Nullable SpaceKey deferredPosition;
 
   /** Where {@link LockedHashes} counts the current lock. */
-  int hashSlot;
+  int hashSlot = LockedHashes.NO_SLOT;
 
   private final ArrayDeque<LockWaiter> parkedWaiters = new ArrayDeque<>(0);
   private final ArrayDeque<LockWaiter> waiters = new ArrayDeque<>(2);
@@ -209,7 +209,8 @@ final class LockQueue {
   /** No write is deferred from now until the next holder acquires the lock. */
   List<Operation> drainDeferredWrites() {
     acceptsDeferredWrites = false;
-    List<Operation> released = deferredWrites.stream().map(DeferredWrite::operation).toList();
+    List<Operation> released = new ArrayList<>(deferredWrites.size());
+    deferredWrites.forEach(write -> released.add(write.operation()));
     deferredWrites.clear();
     return released;
   }

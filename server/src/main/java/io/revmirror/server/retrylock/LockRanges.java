@@ -106,14 +106,15 @@ public final class LockRanges {
 
   private static void addChangedReads(
       CommitRequest request, ChangeSet changes, NavigableSet<ReadRange> ranges) {
-    List<ReadRange> reads = new ArrayList<>(request.readRanges());
-    for (byte[] key : request.readKeys()) {
-      reads.add(ReadRange.ofKey(key));
+    for (ReadRange read : request.readRanges()) {
+      if (changes.changesRange(read)) {
+        ranges.add(read);
+      }
     }
-    reads.removeIf(
-        read ->
-            !changes.changesPosition(
-                (space, position) -> space == read.space() && read.range().contains(position)));
-    ranges.addAll(reads);
+    for (byte[] key : request.readKeys()) {
+      if (changes.positions().findKeyIndex(key) >= 0) {
+        ranges.add(ReadRange.ofKey(key));
+      }
+    }
   }
 }

@@ -1,5 +1,7 @@
 package io.revmirror.server.retrylock;
 
+import java.util.List;
+import io.revmirror.server.decision.Operation;
 import java.util.function.Supplier;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.KeyRange;
@@ -127,9 +129,15 @@ final class LockTable {
     }
   }
 
+  /** See {@link LockQueue#drainDeferredWrites}. */
+  List<Operation> drainDeferredWrites(LockQueue queue) {
+    removeLockedHash(queue);
+    return queue.drainDeferredWrites();
+  }
+
   void releaseLock(LockQueue queue) {
     queue.releaseLock();
-    lockedHashes.removeLock(queue.hashSlot);
+    removeLockedHash(queue);
     rangeLocks.remove(queue.start);
     escalatedRangeLocks.remove(queue);
   }
@@ -151,15 +159,14 @@ final class LockTable {
     SortedReads reads = largeHolder == null ? null : largeHolder.findLockedReads();
     if (largeHolder != null
         && reads != null
-        && changes.changesPosition(reads::containsPosition)
+        && lockedHashes.changesLockedPosition(changes, reads::containsPosition)
         && deferral.test(largeHolder)) {
       return true;
     }
     if (changes.hasRangeDeletion() && tryDeferRangeDeletion(changes, deferral)) {
       return true;
     }
-    return lockedHashes.mayBeLocked(changes)
-        && changes.changesPosition(
+    return lockedHashes.changesLockedPosition(changes,
             (space, position) -> tryDeferAt(new SpaceKey(space, position), deferral));
   }
 
@@ -167,6 +174,11 @@ final class LockTable {
     for (LockQueue queue : queues.values()) {
       queue.drainDeferredWrites().forEach(write -> write.refuse(refusal));
     }
+  }
+
+  private void removeLockedHash(LockQueue queue) {
+    lockedHashes.removeLock(queue.hashSlot);
+    queue.hashSlot = LockedHashes.NO_SLOT;
   }
 
   /** A range deletion conflicts with every read in its range, also where it finds no row. */

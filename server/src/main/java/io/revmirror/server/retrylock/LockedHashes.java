@@ -12,10 +12,13 @@ import java.util.OptionalInt;
 import java.util.function.Supplier;
 
 /**
- * Counts the held locks by their {@link PositionHashes}. For most commits that proves, without
+ * Counts the locks that can defer writes, by their {@link PositionHashes}. For most commits that proves, without
  * reading a position, that no lock covers what they change.
  */
 final class LockedHashes {
+  /** Stands for a queue that no slot counts. */
+  static final int NO_SLOT = -1;
+
   private static final int SLOT_COUNT = 1 << 14;
 
   /** Counts the locks whose range has no hash. Any change may be in those. */
@@ -44,20 +47,26 @@ final class LockedHashes {
   }
 
   void removeLock(int slot) {
-    lockCounts[slot]--;
+    if (slot != NO_SLOT) {
+      lockCounts[slot]--;
+    }
   }
 
-  /** Returns false only if no lock contains a key or an index entry of {@code changes}. */
-  boolean mayBeLocked(ChangeSet changes) {
-    return lockCounts[UNHASHED_SLOT] > 0
-        || hasLockedHash(changes.positions(), /* isUpdate= */ false)
-        || hasLockedHash(changes.entryUpdates().getPositions(), /* isUpdate= */ true);
+  /** Tests the positions of {@code changes} that may be locked, until one matches. */
+  boolean changesLockedPosition(ChangeSet changes, ChangeSet.PositionPredicate predicate) {
+    return hasLockedPosition(changes.positions(), /* isUpdate= */ false, predicate)
+        || hasLockedPosition(changes.entryUpdates().getPositions(), /* isUpdate= */ true, predicate);
   }
 
-  private boolean hasLockedHash(ChangedPositions positions, boolean isUpdate) {
+  private boolean hasLockedPosition(
+      ChangedPositions positions, boolean isUpdate, ChangeSet.PositionPredicate predicate) {
     for (int index = 0; index < positions.getCount(); index++) {
-      if (lockCounts[getSlot(positions.getHash(index), isUpdate)] > 0) {
-        return true;
+      if (lockCounts[UNHASHED_SLOT] + lockCounts[getSlot(positions.getHash(index), isUpdate)] > 0) {
+        int space = positions.getSpace(index);
+        if (predicate.matches(
+            isUpdate ? ReadRange.getUpdateSpace(space) : space, positions.copyPosition(index))) {
+          return true;
+        }
       }
     }
     return false;

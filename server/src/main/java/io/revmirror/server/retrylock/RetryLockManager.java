@@ -84,7 +84,7 @@ public final class RetryLockManager {
     this.batcher = batcher;
     this.environment = environment;
     this.coreLoop = coreLoop;
-    this.grants = new GrantTable(coreLoop, this::endRetryLock);
+    this.grants = new GrantTable(coreLoop, this::getElapsedNanos, this::endRetryLock);
     this.priorityQueue = priorityQueue;
     this.startNanos = environment.nanoTime();
   }
@@ -299,7 +299,7 @@ public final class RetryLockManager {
           startCooldown(locks.openSlowRangeQueue(holder.waiter().ranges, position), cooldownNanos);
         }
       }
-      queue.drainDeferredWrites().forEach(priorityQueue);
+      locks.drainDeferredWrites(queue).forEach(priorityQueue);
     }
     endedHolders.put(token, holder);
     priorityQueue.accept(Operation.of(() -> releaseUnlessDeferred(token), _ -> {}));

@@ -1,5 +1,6 @@
 package io.revmirror.server.service;
 
+import io.revmirror.protocol.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
@@ -110,6 +111,10 @@ final class CommitDispatcher {
   /** One request, which passes its reply to the loop of its connection. */
   private final class Submission implements ReplyReceiver {
     final Connection connection;
+
+    /** A copy, because that loop keeps writing the cache line of the connection. */
+    final EventLoop clientLoop;
+
     final Requester requester;
     final Message request;
     final @Nullable PreparedWrites prepared;
@@ -123,6 +128,7 @@ final class CommitDispatcher {
         @Nullable PreparedWrites prepared,
         ObjLongConsumer<Message> receiver) {
       this.connection = connection;
+      this.clientLoop = connection.getEventLoop();
       this.requester = requester;
       this.request = request;
       this.prepared = prepared;
@@ -132,7 +138,7 @@ final class CommitDispatcher {
     @Override
     public void accept(Message reply) {
       replyBatcher.addReply(
-          connection.getEventLoop(), () -> receiver.accept(reply, submittedNanos));
+          clientLoop, () -> receiver.accept(reply, submittedNanos));
     }
 
     @Override
@@ -142,7 +148,7 @@ final class CommitDispatcher {
           && commit.admission().isBusy()) {
         Message notice = new CommitDeferred(commit.transactionId());
         replyBatcher.addReply(
-            connection.getEventLoop(), () -> connection.send(Connection.PUSH_REQUEST_ID, notice));
+            clientLoop, () -> connection.send(Connection.PUSH_REQUEST_ID, notice));
       }
     }
 

@@ -59,6 +59,15 @@ public final class ChangedPositions {
     return Arrays.copyOfRange(bytes, getStart(index), getEnd(index));
   }
 
+  public boolean hasPositionIn(int space, KeyRange range) {
+    for (int index = 0; index < count; index++) {
+      if (getSpace(index) == space && range.contains(copyPosition(index))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns the index of the row with {@code key}, or -1. */
   public int findKeyIndex(byte[] key) {
     for (int index = 0; index < count; index++) {

@@ -151,26 +151,10 @@ public final class ChangeSet {
     boolean matches(int space, byte[] position);
   }
 
-  /** Returns whether this commit changes a position that matches {@code predicate}. */
-  public boolean changesPosition(PositionPredicate predicate) {
-    for (RowChange change : evaluatedRowChanges) {
-      if (predicate.matches(Keys.ROW_SPACE, change.key())) {
-        return true;
-      }
-    }
-    for (IndexEntryChange change : entryChanges) {
-      if (predicate.matches(change.index().id(), change.buildPosition())) {
-        return true;
-      }
-    }
-    ChangedPositions updates = entryUpdates.getPositions();
-    for (int index = 0; index < updates.getCount(); index++) {
-      int space = ReadRange.getUpdateSpace(updates.getSpace(index));
-      if (predicate.matches(space, updates.copyPosition(index))) {
-        return true;
-      }
-    }
-    return false;
+  /** Returns whether this commit changes a key or an entry of {@code read}. */
+  public boolean changesRange(ReadRange read) {
+    return (ReadRange.isUpdateSpace(read.space()) ? entryUpdates.getPositions() : positions)
+        .hasPositionIn(ReadRange.getIndexId(read.space()), read.range());
   }
 
   public boolean hasRangeDeletion() {
