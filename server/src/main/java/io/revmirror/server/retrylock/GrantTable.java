@@ -1,17 +1,17 @@
 package io.revmirror.server.retrylock;
 
-import java.util.PriorityQueue;
-import java.util.function.LongSupplier;
 import io.revmirror.protocol.runtime.Cancellable;
 import io.revmirror.protocol.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The current retry locks of a {@link RetryLockManager}, which share one expiry timer. A token is the
- * time at which it was issued, so that even a late retry tells how long it took.
+ * The current retry locks of a {@link RetryLockManager}, which share one expiry timer. A token is
+ * the time at which it was issued, so that even a late retry tells how long it took.
  */
 final class GrantTable {
   private static final class Grant {

@@ -6,7 +6,6 @@ import io.revmirror.protocol.commit.Conflict;
 import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.server.validation.ChangeSet;
 import io.revmirror.server.validation.ReadValidator;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;

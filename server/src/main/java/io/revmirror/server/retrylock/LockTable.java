@@ -1,12 +1,10 @@
 package io.revmirror.server.retrylock;
 
-import java.util.List;
-import io.revmirror.server.decision.Operation;
-import java.util.function.Supplier;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.commit.ReadRange;
+import io.revmirror.server.decision.Operation;
 import io.revmirror.server.state.RangeSet;
 import io.revmirror.server.state.RecentChange;
 import io.revmirror.server.validation.ChangeSet;
@@ -17,12 +15,14 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link LockQueue} of every key or range that has waiters, a holder or a cooldown. */
@@ -166,8 +166,8 @@ final class LockTable {
     if (changes.hasRangeDeletion() && tryDeferRangeDeletion(changes, deferral)) {
       return true;
     }
-    return lockedHashes.changesLockedPosition(changes,
-            (space, position) -> tryDeferAt(new SpaceKey(space, position), deferral));
+    return lockedHashes.changesLockedPosition(
+        changes, (space, position) -> tryDeferAt(new SpaceKey(space, position), deferral));
   }
 
   void refuseDeferredWrites(Failure refusal) {

@@ -12,8 +12,8 @@ import java.util.OptionalInt;
 import java.util.function.Supplier;
 
 /**
- * Counts the locks that can defer writes, by their {@link PositionHashes}. For most commits that proves, without
- * reading a position, that no lock covers what they change.
+ * Counts the locks that can defer writes, by their {@link PositionHashes}. For most commits that
+ * proves, without reading a position, that no lock covers what they change.
  */
 final class LockedHashes {
   /** Stands for a queue that no slot counts. */
@@ -55,7 +55,8 @@ final class LockedHashes {
   /** Tests the positions of {@code changes} that may be locked, until one matches. */
   boolean changesLockedPosition(ChangeSet changes, ChangeSet.PositionPredicate predicate) {
     return hasLockedPosition(changes.positions(), /* isUpdate= */ false, predicate)
-        || hasLockedPosition(changes.entryUpdates().getPositions(), /* isUpdate= */ true, predicate);
+        || hasLockedPosition(
+            changes.entryUpdates().getPositions(), /* isUpdate= */ true, predicate);
   }
 
   private boolean hasLockedPosition(

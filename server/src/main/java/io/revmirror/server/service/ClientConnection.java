@@ -1,6 +1,5 @@
 package io.revmirror.server.service;
 
-import java.util.function.ObjLongConsumer;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.ViewExpiredException;
 import io.revmirror.engine.batch.ChangeBatch;
@@ -51,8 +50,8 @@ import io.revmirror.server.trace.ConnectionTimeline;
 import io.revmirror.server.validation.RequestSizes;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Authorizes and dispatches the requests of one client. Confined to the loop of its connection. */
@@ -277,7 +276,8 @@ final class ClientConnection {
       receiver.accept(
           new Failure(
               ErrorCode.OVERLOADED,
-              "node " + store.getNodeId() + " has too many request bytes in flight"), startNanos);
+              "node " + store.getNodeId() + " has too many request bytes in flight"),
+          startNanos);
     }
   }
 

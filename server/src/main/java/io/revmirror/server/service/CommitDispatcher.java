@@ -1,22 +1,22 @@
 package io.revmirror.server.service;
 
-import io.revmirror.protocol.runtime.EventLoop;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.ObjLongConsumer;
-import io.revmirror.protocol.commit.Admission;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.commit.Admission;
 import io.revmirror.protocol.commit.CommitDeferred;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.runtime.Connection;
+import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.server.commit.Requester;
 import io.revmirror.server.consensus.RaftDriver;
 import io.revmirror.server.consensus.RaftHandle;
 import io.revmirror.server.retrylock.ReplyReceiver;
 import io.revmirror.server.validation.PreparedWrites;
 import io.revmirror.server.validation.WritePreparer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -137,8 +137,7 @@ final class CommitDispatcher {
 
     @Override
     public void accept(Message reply) {
-      replyBatcher.addReply(
-          clientLoop, () -> receiver.accept(reply, submittedNanos));
+      replyBatcher.addReply(clientLoop, () -> receiver.accept(reply, submittedNanos));
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.trace.TraceReply;
 import io.revmirror.server.scheduler.MemoryBudget;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
@@ -17,6 +18,10 @@ final class InFlightRequests {
   private static final long SMALL_CONNECTION_BYTES = 64 << 10;
   private static final long MAX_CONNECTION_BYTES = 64 << 20;
 
+  /** All client loops share the budget, so it is charged in whole units, rounded down. */
+  private static final long BUDGET_UNIT_BYTES = 16 << 10;
+
+  private final AtomicLong heldBytes = new AtomicLong();
   private final Connection connection;
   private final long clientId;
   private final MemoryBudget nodeBudget;
@@ -32,7 +37,7 @@ final class InFlightRequests {
 
   boolean canAdmit(long requestBytes) {
     return nodeBudget.tryMakeRoom(clientId, requestBytes)
-        || nodeBudget.getClientBytes(clientId) + requestBytes <= SMALL_CONNECTION_BYTES;
+        || heldBytes.get() + requestBytes <= SMALL_CONNECTION_BYTES;
   }
 
   /**
@@ -47,11 +52,11 @@ final class InFlightRequests {
   /** With {@code allowsDelayedReply}, a successful reply may wait for a later flush. */
   Consumer<Message> beginRequest(long requestId, long requestBytes, boolean allowsDelayedReply) {
     long chargedBytes = requestBytes + REQUEST_OVERHEAD_BYTES;
-    if (nodeBudget.addBytes(clientId, chargedBytes) > MAX_CONNECTION_BYTES) {
+    if (addHeldBytes(chargedBytes) > MAX_CONNECTION_BYTES) {
       updateReadEnabled();
     }
     return reply -> {
-      long remainingBytes = nodeBudget.addBytes(clientId, -chargedBytes);
+      long remainingBytes = addHeldBytes(-chargedBytes);
       if (remainingBytes <= MAX_CONNECTION_BYTES
           && remainingBytes + chargedBytes > MAX_CONNECTION_BYTES) {
         connection.getEventLoop().execute(this::updateReadEnabled);
@@ -65,7 +70,17 @@ final class InFlightRequests {
     };
   }
 
+  /** Returns what the connection then holds. */
+  private long addHeldBytes(long byteCount) {
+    long sum = heldBytes.addAndGet(byteCount);
+    long unitCount = sum / BUDGET_UNIT_BYTES - (sum - byteCount) / BUDGET_UNIT_BYTES;
+    if (unitCount != 0) {
+      nodeBudget.addBytes(clientId, unitCount * BUDGET_UNIT_BYTES);
+    }
+    return sum;
+  }
+
   private void updateReadEnabled() {
-    connection.setReadEnabled(nodeBudget.getClientBytes(clientId) <= MAX_CONNECTION_BYTES);
+    connection.setReadEnabled(heldBytes.get() <= MAX_CONNECTION_BYTES);
   }
 }

@@ -1,15 +1,10 @@
 package io.revmirror.server.service;
 
-import io.revmirror.protocol.Message;
-import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.runtime.EventLoop;
-import io.revmirror.server.retrylock.ReplyReceiver;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Hands the replies of one core-loop iteration to each client loop as one task. Waking a thread

@@ -1,8 +1,8 @@
 package io.revmirror.server.state;
 
-import org.jspecify.annotations.Nullable;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Entries in ascending order of sequence, each encoded relative to the previous one. Consecutive

@@ -1,8 +1,5 @@
 package io.revmirror.server.state;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
-import java.util.Objects;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.batch.ChangeBatch;
@@ -14,7 +11,10 @@ import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.protocol.cluster.ClusterHistory;
 import io.revmirror.protocol.read.SkippedRange;
 import io.revmirror.server.stream.History;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -3,7 +3,6 @@ package io.revmirror.server.validation;
 import io.revmirror.engine.batch.ChangeBatchBuilder;
 import io.revmirror.engine.batch.EncodedChanges;
 import io.revmirror.engine.model.KeyRange;
-import io.revmirror.engine.model.Keys;
 import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.server.index.IndexEntryChange;
 import io.revmirror.server.state.ChangedPositions;
