@@ -61,9 +61,9 @@ history hash, when the node applies the next batch.
 ## Without `vouch`
 
 0.5.0 had further rules for a node that was absent from a vouch and returned with the higher term of an earlier one: its log won no vote and superseded no disk, and the next term
-was random. That node is a clone's disk, so the rules above cover it while the others are verified, and those three went.
-They do not cover a power loss before it is removed or emptied: its longer log then supersedes the others' disks, or wins if it names no incarnation for them.
-That takes two vouches under 0.5.0 and a clock that stepped back between them.
+was random. That node is a clone's disk, so the rules above cover it while the others are verified, and those three went at first.
+That lost commits after a power loss: its longer log superseded the others' disks, or won if it named no incarnation for them. So the first two rules are back (`AbandonedLogTest`).
+The third stays out, because fingerprints now tell equal positions apart. `recover` sees such a node by its skipped ranges, and refuses it as the source.
 
 ## Evidence
 

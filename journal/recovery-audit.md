@@ -23,8 +23,9 @@ A power loss is SIGKILL and the deletion of the markers, so unsynced writes surv
 | `ready` failed at once with `CLUSTER_MISMATCH` while the nodes started beside an absent one | Commands took any two cluster ids for a final answer | As for other clients, that needs an answer from every endpoint |
 | The disk of an exact clone with more elections becomes the source, and an intact majority retires its files | Raft's order of logs assumes one history | Refused: the command compares the epochs of all logs first |
 | If the source was lost before it replicated, a repetition chose an older disk or asked for a backup, and ignored the retired log | A node reported only its current log | It reports its retired logs too, and a more current one refuses the run |
-| An absent node whose identity is revoked does not exit | It may not ask for the successor's status | Documented; it must stay stopped anyway |
-| A member with a disk from before the recovery never catches up (`member-on-old-disk`) | It looks like the original beside a recovered copy | Documented; it must be emptied |
+| An absent node whose identity is revoked does not exit | It may not ask for the successor's status | A known issue. Telling it more would answer a revoked identity, and it must stay stopped anyway. |
+| A member with a disk from before the recovery never catches up (`member-on-old-disk`) | It looks like the original beside a recovered copy | A known issue: joining by itself would discard the original's data. It must be emptied. |
+| A copy that was recovered as a sole voter stops the original's nodes | They see exactly what an absent majority sees, which must stop | A known issue. No data is lost. `RecoveryOutageTest` has these three. |
 
 The first find needed a `compact`: without a checkpoint, a node without a leader does not know its predecessors, and the first attempt passed.
 
@@ -63,5 +64,22 @@ its process has recorded: a copy is served only after a probe at or above its re
 | `EtcdRecoveryTest` | It compared the compaction revision only with the node's own report | Also with the revisions that the client received |
 | `DisasterRecoveryTest` | It no longer waits for a snapshot after the skip | Rightly: only clients before 0.5.0 needed it |
 | `RowRenumbererTest` | No counterpart runs at the highest `max-commit-bytes` | Rightly: a renumbering's commits have a fixed size |
+
+A second model compared the remaining ones with 3261f577.
+
+| Test | Was less strict | Today |
+|---|---|---|
+| `RepeatedVouchRun` | Only one absent node returned, without a power loss, further elections or clock steps | `RecoverCommandTest.nodesOfALostRecoveryReplaceNoSavedCommit`; `AbandonedLogTest` for data of 0.5.0, which failed |
+| `ElectionLimitsTest` | Its two cases with two learners had only one, so nothing showed that `recover` ends that outage | Both run on a cluster with two learners again |
+| `MirrorSyncTest` | No recovery ran behind half-open links | `MirrorIsolationTest` |
+| `ClusterConnectionsTest` | No scripted leader lacked the seen revision | Restored; that leader now stays refused |
+| `RevocationListTest` | The test itself made the quorum reads, and no handshake tried to remove a name | The three cases of isolation run with a mirror's own probes. The bound is 2 s instead of two ticks, because `identity revoke` now waits that long. |
+| `WriteRestrictionTest` | A range of 2 MiB replaced exact counts | Exact counts |
+| `ArchiveFilesTest` | An earlier catalog was not checked against revocations and expiry, and a refused run not for changed files | Three checks restored |
+| `ContinuousBackupTest` | `--time` never named the exact time of a commit | Restored |
+| `StreamFailoverTest` | No hour passed in the listener | `BlockedFeedTest` |
+| `EtcdAmbiguousRevisionTest` | The create revision was compared only with the mod revision | It must also exceed the tail |
+| `SilentLinkTest`, `FailoverTest`, `ColdStartTest` | | As strict. The cases that called `vouch` are in `RecoverCommandTest` and `RecoveryPlannerTest`. |
+| `RestoreDetectorTest` | | It decided when to follow a restore, which no client does now: `OneHistoryTest`, `FailoverTest` |
 
 The Python drivers named here are in commit 0aaf42b1: `git restore --source 0aaf42b1 journal/drivers` restores them.

@@ -25,6 +25,7 @@ their timeout. The leader counted as reachable until its link timed out after 8 
 | **While a node reports no leader, require a reply from those that name one** | The client has no leader after about 1.5 s, and refuses writes after 3.5 s. A healthy follower confirms a leader whose own link is busy. |
 
 A write that is sent in the first 1.5 s can still be saved within its timeout, and so can one of a client that reaches no running node.
+That is within P9: such a write is never refused, and no leader accepts it after its timeout. No client can do better, because a paused leader and a slow link look the same until a timer ends.
 
 ## Trials on real nodes
 

@@ -74,7 +74,9 @@ class EtcdAmbiguousRevisionTest extends ThreeNodeFixture {
     assertThat(failure.getSucceeded()).isFalse();
     KeyValue row = failure.getResponses(0).getResponseRange().getKvs(0);
     assertThat(row.getValue()).isEqualTo(toBytes("tail"));
-    assertThat(row.getCreateRevision()).isEqualTo(row.getModRevision());
+    assertThat(row.getCreateRevision())
+        .isEqualTo(row.getModRevision())
+        .isGreaterThan(revisionsByKey.get("large/"));
     assertThat(putIf(compareMod("a", EQUAL, revisionsByKey.get("a"))).getSucceeded()).isFalse();
     assertThat(putIf(compareMod("a", EQUAL, row.getModRevision())).getSucceeded()).isTrue();
   }

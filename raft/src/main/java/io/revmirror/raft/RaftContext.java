@@ -5,6 +5,7 @@ import io.revmirror.raft.model.DiskState;
 import io.revmirror.raft.model.LogPosition;
 import io.revmirror.raft.model.Membership;
 import io.revmirror.raft.model.RecoveredState;
+import io.revmirror.raft.model.VouchedLog;
 import java.util.random.RandomGenerator;
 
 /** The state that outlives role changes. Every role works on the same instance. */
@@ -106,7 +107,9 @@ record RaftContext(
    */
   boolean checkLineage(int peerId, LogPosition lastPosition, long loggedIncarnation) {
     boolean supersedes =
-        !getMembership().isReplica(peerId) && isSupersededBy(lastPosition, loggedIncarnation);
+        !getMembership().isReplica(peerId)
+            && isSupersededBy(lastPosition, loggedIncarnation)
+            && !isAbandonedLog(peerId, lastPosition, loggedIncarnation);
     lineage.setReport(peerId, supersedes);
     if (!supersedes || !lineage.hasEnoughReports(state.isVerified(), getMembership())) {
       return false;
@@ -125,6 +128,24 @@ record RaftContext(
         && state.getDiskState() != DiskState.DAMAGED
         && !state.isInLineage(loggedIncarnation)
         && lastPosition.compareTo(log.getLastPosition()) >= 0;
+  }
+
+  /**
+   * Returns whether a peer's log continues a history that a {@code vouch} of 0.5.0 abandoned. The
+   * peer was absent from the vouch that this node's log follows and has not been admitted since,
+   * and its log follows another vouch in which this disk had no part. Its higher term does not make
+   * it current.
+   */
+  boolean isAbandonedLog(int peerId, LogPosition lastPosition, long loggedIncarnation) {
+    Membership membership = getMembership();
+    boolean isKnown =
+        membership.findMember(peerId) != null
+            || membership.leavingId() == peerId
+            || membership.removedIds().contains(peerId);
+    return isKnown
+        && membership.getIncarnation(peerId) == Membership.NO_INCARNATION
+        && !state.isInLineage(loggedIncarnation)
+        && VouchedLog.isOfHigherVouch(lastPosition.term(), log.getLastPosition().term());
   }
 
   /** Ends everything that applies only while the cluster has no leader. */

@@ -15,7 +15,10 @@ final class VoteRequestHandler {
   static void handleRequest(RaftContext context, Role role, int candidateId, VoteRequest request) {
     PersistentState state = context.state();
     boolean isTermCurrent = request.term() == state.getTerm();
-    boolean isLogCurrent = request.lastPosition().compareTo(context.log().getLastPosition()) >= 0;
+    boolean isLogCurrent =
+        request.lastPosition().compareTo(context.log().getLastPosition()) >= 0
+            && !context.isAbandonedLog(
+                candidateId, request.lastPosition(), request.recipientIncarnation());
     if (isTermCurrent
         && !isLogCurrent
         && request.kind() == VoteKind.MAJORITY

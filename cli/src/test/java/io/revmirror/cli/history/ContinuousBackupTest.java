@@ -271,6 +271,7 @@ class ContinuousBackupTest extends BackupFixture {
   @Test
   void timeSelectsALiveCommitButNotOneOfAnOutage() throws IOException {
     Instant time = commitAroundTime();
+    String earlierCommitTime = findTime(waitUntilSaved() - 1);
     backup.close();
     commitWrites("", "a=late");
     startBackup(BackupSchedule.DEFAULT);
@@ -278,6 +279,8 @@ class ContinuousBackupTest extends BackupFixture {
     assertThat(getErrorCode(runOnBackup("export --time=" + findTime(waitUntilSaved()))))
         .isIn("PRECONDITION_FAILED", "FUTURE_REVISION");
     assertThat(runOnBackup("export --time=" + time).waitForOutput()).contains("earlier");
+    assertThat(runOnBackup("export --time=" + earlierCommitTime).waitForOutput())
+        .contains("earlier");
   }
 
   @Test

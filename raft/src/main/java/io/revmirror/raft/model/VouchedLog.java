@@ -20,7 +20,17 @@ public record VouchedLog(
   /** The value in a cluster that was never vouched for. */
   public static final VouchedLog NONE = new VouchedLog(0, 0, 0, true);
 
+  private static final long MIN_VOUCHED_TERM = 1_000_000_000;
+
+  /** Terms that are this far apart are taken to belong to different vouches. */
+  private static final long MIN_TERM_SEPARATION = 100;
+
   static final int MAX_ENCODED_BYTES = 3 * Long.BYTES + 1;
+
+  /** Returns whether {@code logTerm} follows a vouch, and {@code term} is that of a higher one. */
+  public static boolean isOfHigherVouch(long term, long logTerm) {
+    return logTerm >= MIN_VOUCHED_TERM && term - logTerm >= MIN_TERM_SEPARATION;
+  }
 
   static VouchedLog readFrom(ByteBuffer buffer) {
     long minRevision = buffer.getLong();

@@ -13,6 +13,8 @@ import io.revmirror.protocol.commit.Write;
 import io.revmirror.server.validation.BackfillStep;
 import io.revmirror.server.validation.WriteRestriction;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -197,12 +199,14 @@ class WriteRestrictionTest {
       setFreeDiskBytes(6 << 20);
       // Each row logs about 1,000 bytes, and each smaller size of commit gets further.
       long loggedBytes = 0;
+      List<Integer> commitCounts = new ArrayList<>();
       for (int rowCount : new int[] {100, 50, 1}) {
         int commitCount = deleteUntilRefused(prefix, rowCount, 6 << 20);
-        assertThat(commitCount).isPositive();
+        commitCounts.add(commitCount);
         loggedBytes += 1000L * rowCount * commitCount;
       }
-      assertThat(loggedBytes).isBetween(4L << 20, 6L << 20);
+      assertThat(commitCounts).containsExactly(49, 7, 206);
+      assertThat(loggedBytes).isLessThan((6L << 20) - (256 << 10));
       beginInsert("revoked/" + jobCount).expectCommit();
       beginDeletion("grants/ann/", 20).expectCommit();
       setDiskHeadroom(1, false);

@@ -15,6 +15,7 @@ import io.revmirror.client.history.model.KeyChange;
 import io.revmirror.client.internal.history.ArchiveReader;
 import io.revmirror.client.internal.history.ArchiveWriter;
 import io.revmirror.client.internal.history.BackupClock;
+import io.revmirror.client.internal.history.Catalog;
 import io.revmirror.client.internal.history.SnapshotEntry;
 import io.revmirror.client.internal.history.TimeBounds;
 import io.revmirror.engine.Engine;
@@ -33,6 +34,7 @@ import io.revmirror.engine.disk.SnapshotFileWriter;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.engine.store.OffHeapEngine;
+import io.revmirror.protocol.cluster.RevokedIdentities;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -504,6 +506,46 @@ class ArchiveFilesTest {
         .isEqualTo(LongStream.rangeClosed(2, 19).boxed().toList());
   }
 
+  @Test
+  void earlierCatalogHidesNoLaterRevocationOrExpiry() throws IOException {
+    SimulatedDisk disk = createBackup();
+    SimulatedDisk.Image earlier = disk.copyImage();
+    RevokedIdentities revocations = new RevokedIdentities(List.of("job"));
+    BackupSchedule schedule = new BackupSchedule(Duration.ofSeconds(1), Duration.ofSeconds(1));
+    try (ArchiveWriter writer = openWriter(disk, schedule)) {
+      elapsedMillis += 2000;
+      appendBatch(writer);
+      writer.recordRevocations(revocations);
+      writer.expireHistory();
+      writer.saveCatalog();
+    }
+    replaceFiles(disk, earlier);
+
+    Catalog catalog = ArchiveReader.open(disk, DIRECTORY).catalog();
+    assertThat(catalog.revocations()).isEqualTo(revocations);
+    assertThat(catalog.getFirstRevision()).isEqualTo(7);
+    assertThat(catalog.getLastRevision()).isEqualTo(15);
+  }
+
+  @Test
+  void unreadableCatalogOfExpiredFilesCostsNoSavedRevision() throws IOException {
+    SimulatedDisk disk = createBackup();
+    List<Path> earlierCatalogs = listCatalogs(disk);
+    try (ArchiveWriter writer = openWriter(disk);
+        Engine engine = OffHeapEngine.createEmpty(100, 0)) {
+      addSnapshot(disk, writer, engine);
+      writer.saveCatalog();
+      elapsedMillis += BackupSchedule.DEFAULT.retention().toMillis();
+      writer.expireHistory();
+      appendBatch(writer);
+    }
+    Disk restrictedDisk = denyReads(disk, earlierCatalogs);
+
+    assertThat(loadValue(restrictedDisk, 102)).isEqualTo(102);
+    appendBatchInNewRun(restrictedDisk);
+    assertThat(loadValue(disk, 104)).isEqualTo(104);
+  }
+
   /** The backup of 0.3.0 has a single catalog. */
   @ParameterizedTest
   @ValueSource(strings = {"0.3.0", "0.5.0", "current"})
@@ -621,6 +663,9 @@ class ArchiveFilesTest {
       replaceFiles(disk, other);
       deniedPaths.addAll(other.files().keySet());
       assertThatThrownBy(writer::saveCatalog).hasMessageContaining("another backup");
+      List<Path> files = disk.listFiles();
+      assertThatThrownBy(writer::saveCatalog).hasMessageContaining("another backup");
+      assertThat(disk.listFiles()).isEqualTo(files);
     }
     assertThat(disk.copyImage().files()).containsAllEntriesOf(other.files());
   }

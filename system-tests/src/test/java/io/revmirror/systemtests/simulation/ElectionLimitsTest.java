@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.admin.AdminClient;
+import io.revmirror.client.admin.RecoveryOptions;
 import io.revmirror.client.internal.admin.DefaultAdminClient;
 import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.engine.disk.SimulatedDisk;
@@ -224,6 +225,41 @@ class ElectionLimitsTest {
     fleet.runInterval(10);
 
     assertThat(fleet.scheduler.runUntilDone(admin.getStatus()).findLeader()).isPresent();
+  }
+
+  @Test
+  void recoveryElectsALeaderAfterTwoLearnersOfAnOlderClusterHaveStopped() throws IOException {
+    fleet = new SimulatedFleet(1, 7, /* learnerCount= */ 2, 0, ROUND_TRIP_NANOS);
+    AdminClient admin = connectAdmin("admin");
+    fleet.scheduler.runUntilDone(admin.transferLeadership(5, TIMEOUT));
+    List<Integer> stoppedIds = List.of(4, 5, 6, 7);
+    stoppedIds.forEach(nodeId -> fleet.getNodeMachine(nodeId).killProcess());
+
+    assertOnlyARecoveryElectsALeader(admin, stoppedIds);
+  }
+
+  @Test
+  void recoveryElectsALeaderWhileTwoLearnersOfAnOlderClusterHaveALaterMembership()
+      throws IOException {
+    AdminClient admin = startFleetWithTwoLearners();
+    partitionLeaderFromVoters();
+    var _ = admin.revokeIdentity("app", Duration.ofSeconds(1));
+    fleet.scheduler.runForMillis(100);
+    fleet.getNodeMachine(3).killProcess();
+
+    assertOnlyARecoveryElectsALeader(admin, List.of(3));
+  }
+
+  /** A known issue: journal/bug-leaderless-learners-and-starts.md. */
+  private void assertOnlyARecoveryElectsALeader(AdminClient admin, List<Integer> absentIds) {
+    fleet.runInterval(10);
+    boolean hasLeader = fleet.scheduler.runUntilDone(admin.getStatus()).findLeader().isPresent();
+    ExpectedFailure.assertFails(
+        "a voter leads", () -> assertThat(hasLeader).as("a voter leads").isTrue());
+
+    fleet.scheduler.runUntilDone(admin.recover(RecoveryOptions.ofAbsentIds(absentIds)));
+    assertThat(List.of(1, 2, 3, 4, 5))
+        .anyMatch(id -> !absentIds.contains(id) && fleet.getNode(id).isLeader());
   }
 
   @Test

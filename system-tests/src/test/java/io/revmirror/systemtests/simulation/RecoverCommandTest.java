@@ -482,6 +482,40 @@ class RecoverCommandTest extends RecoveryFixture {
     assertThat(readValue(connectClient())).contains("saved");
   }
 
+  /** Nodes 4 and 5 end in different terms of a first recovery, which are above the second's. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, -1, 1, -60, 60, -200_000})
+  void nodesOfALostRecoveryReplaceNoSavedCommit(int clockStepSeconds) throws IOException {
+    List<SimulatedDisk.Image> oldDisks =
+        nodeIds.stream().map(id -> fleet.getNodeMachine(id).getDisk().copyImage()).toList();
+    List<Integer> remainingIds = List.of(1, 2, 3);
+    List<Integer> absentIds = List.of(4, 5);
+    restartWithOldDisk(oldDisks.getFirst(), nodeIds);
+    recoverWithout(List.of());
+    for (int nodeId : absentIds) {
+      waitForResult(admin.transferLeadership(nodeId, TIMEOUT));
+      putValuesInNewProcess("lost", 1, /* compacts= */ false);
+      fleet.getNodeMachine(nodeId).losePower();
+    }
+    nodeIds.forEach(
+        id -> fleet.getNodeMachine(id).stepWallClock(SECONDS.toMillis(clockStepSeconds)));
+    for (int nodeId : remainingIds) {
+      wipeDisk(nodeId);
+      fleet.getNodeMachine(nodeId).getDisk().restoreImage(oldDisks.get(nodeId - 1));
+    }
+    startNodes(remainingIds);
+    UUID clusterId = recoverWithout(absentIds).plan().clusterId();
+    putValuesInNewProcess("saved later", 1, /* compacts= */ false);
+
+    rebootOnly(nodeIds);
+
+    waitForResult(admin.waitUntilReady(TIMEOUT));
+    assertThat(absentIds).noneMatch(id -> fleet.getNode(id).isReady());
+    assertThat(remainingIds).allMatch(id -> getStatus(id).clusterId().equals(clusterId));
+    assertThat(waitForResult(admin.verify(TIMEOUT))).allMatch(reply -> reply.problems().isEmpty());
+    assertThat(readValue(connectClient())).contains("saved later");
+  }
+
   private void restartWithOldDisk(SimulatedDisk.Image oldDisk, List<Integer> startedIds)
       throws IOException {
     startedIds.forEach(this::wipeDisk);

@@ -148,6 +148,20 @@ class ClusterConnectionsTest {
   }
 
   @Test
+  void ignoresANewLeaderThatLackedTheSeenRevisionEvenOnceItReusesIt() {
+    cluster.recordSeenRevision(2);
+
+    cluster.announceLeader(2, 2);
+    cluster.scheduler.runForMillis(2100);
+    assertThat(connections.getLeader()).isNull();
+    assertThat(connections.createNoQuorumFailure().getCode()).isEqualTo(ErrorCode.HISTORY_MISMATCH);
+
+    cluster.commitRow();
+    cluster.runTwoTicks();
+    assertThat(connections.getLeader()).isNull();
+  }
+
+  @Test
   void staysWithAMinorityBesideAnotherCluster() {
     cluster.announceLeader(1, 0);
     cluster.nodes.subList(1, 3).forEach(node -> node.restartInCluster(OTHER_CLUSTER_ID));

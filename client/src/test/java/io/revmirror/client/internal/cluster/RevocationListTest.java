@@ -62,6 +62,17 @@ class RevocationListTest {
   }
 
   @Test
+  void handshakeWithTheLeaderRemovesNoName() {
+    pushNames(1, "peer");
+
+    cluster.getNode(1).restartInCluster(ScriptedCluster.CLUSTER_ID);
+    cluster.scheduler.runForMillis(1000);
+
+    assertThat(connections.getLeader().getWelcome().nodeId()).isEqualTo(1);
+    assertThat(connections.findPeerRefusal(PEER)).isEqualTo(RevokedIdentities.createRefusal(PEER));
+  }
+
+  @Test
   void nodeWithARevokedCertificateIsIgnored() {
     RpcConnection revoked = connections.getLeader();
     LongPredicate read = startRead(1);

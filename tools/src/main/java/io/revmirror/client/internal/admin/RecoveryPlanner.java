@@ -13,8 +13,10 @@ import io.revmirror.protocol.admin.LogHistory.RetiredLog;
 import io.revmirror.protocol.admin.RecoverRequest;
 import io.revmirror.protocol.admin.RecoveryPlan;
 import io.revmirror.protocol.admin.RecoveryStatus;
+import io.revmirror.protocol.cluster.ClusterHistory;
 import io.revmirror.protocol.cluster.Member;
 import io.revmirror.protocol.cluster.Topology;
+import io.revmirror.protocol.read.SkippedRange;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -175,10 +177,20 @@ final class RecoveryPlanner {
   /** Returns whether the source lacks the commit that {@code node} has at {@code revision}. */
   private boolean isMissingInSource(RecoveryStatus node, long revision) {
     long commonRevision =
-        getHistory(node).history().findLastCommonRevision(getHistory(source).history());
+        findLastCommonRevision(getHistory(node).history(), getHistory(source).history());
     return hasLog(node)
         && node.getLogClusterId().equals(source.getLogClusterId())
         && revision > Math.min(commonRevision, source.log().revision());
+  }
+
+  /** A {@code vouch} of 0.5.0 started no epoch, so only its skipped range shows it. */
+  private static long findLastCommonRevision(ClusterHistory first, ClusterHistory second) {
+    return Stream.concat(first.skippedRanges().stream(), second.skippedRanges().stream())
+        .filter(
+            range ->
+                !first.skippedRanges().contains(range) || !second.skippedRanges().contains(range))
+        .mapToLong(SkippedRange::afterRevision)
+        .reduce(first.findLastCommonRevision(second), Math::min);
   }
 
   private LogHistory getHistory(RecoveryStatus node) {

@@ -11,6 +11,7 @@ import io.revmirror.protocol.admin.RecoveryStatus;
 import io.revmirror.protocol.cluster.ClusterHistory;
 import io.revmirror.protocol.cluster.Member;
 import io.revmirror.protocol.cluster.Topology;
+import io.revmirror.protocol.read.SkippedRange;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -65,6 +66,25 @@ class RecoveryPlannerTest {
                     createStatus(1, CLUSTER_ID, log, 7, 80),
                     createStatus(2, new UUID(0, 2), log, 7, 80)))
         .hasMessageContaining("logs of different clusters");
+  }
+
+  @Test
+  void refusesTheHigherTermOfAnotherVouch() {
+    List<RecoveryStatus> nodes =
+        List.of(
+            createStatus(1, CLUSTER_ID, new LogStatus(5, 100, 1010), 7, 1005),
+            createStatus(2, CLUSTER_ID, new LogStatus(9, 100, 2010), 8, 2005));
+    Map<Integer, LogHistory> historiesById =
+        Map.of(1, createVouchedHistory(1000), 2, createVouchedHistory(2000));
+
+    assertThatThrownBy(() -> new RecoveryPlanner(nodes, historiesById, List.of(3)).createPlan())
+        .hasMessageContaining("lacks saved commits of nodes [1]");
+  }
+
+  private static LogHistory createVouchedHistory(long firstRevision) {
+    return new LogHistory(
+        ClusterHistory.EMPTY.withSkippedRanges(List.of(new SkippedRange(50, firstRevision))),
+        List.of());
   }
 
   @Test
