@@ -61,11 +61,15 @@ class MonitoringServerTest {
   void exportsCommitOutcomesAndEveryMetricThatAnAlertUses() throws IOException {
     mirror.createIndex(IndexSpec.of("by_owner", "devices/", IndexField.ofJson("/owner")));
     commitAfterConflict("key");
-mirror.createKeyspace("k");
-mirror.waitForKeyspace("k", TIMEOUT);
+    mirror.createKeyspace("k");
+    mirror.waitForKeyspace("k", TIMEOUT);
 
-String metrics = getPath(server, "/metrics"); assertThat(metrics) .contains( "\nrevmirror_commit_latency_seconds_count 4\n",
-"\nrevmirror_keyspace_rows{keyspace=\"k\"} 1.0\n", "\nrevmirror_keyspace_ready{keyspace=\"k\"} 1.0\n",
+    String metrics = getPath(server, "/metrics");
+    assertThat(metrics)
+        .contains(
+            "\nrevmirror_commit_latency_seconds_count 4\n",
+            "\nrevmirror_keyspace_rows{keyspace=\"k\"} 1.0\n",
+            "\nrevmirror_keyspace_ready{keyspace=\"k\"} 1.0\n",
             "\nrevmirror_commit_failures_total{code=\"CONFLICT\"} 1.0\n",
             "\nrevmirror_is_leader 1.0\n",
             "\nrevmirror_rows 1.0\n");

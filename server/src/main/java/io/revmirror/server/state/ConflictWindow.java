@@ -74,7 +74,8 @@ public final class ConflictWindow {
           }
           case PUT_INDEX -> catalog = catalog.withIndex(cursor.getIndexDefinition());
           case DROP_INDEX -> catalog = catalog.withoutIndex(cursor.getIndexId());
-          case ETCD_DELETION, PUT_PREFIX_ENTRY -> {}
+          case PUT_PREFIX_ENTRY -> catalog = catalog.withPrefixEntry(cursor.getPrefixEntry());
+          case ETCD_DELETION -> {}
         }
       }
     }
