@@ -1,5 +1,6 @@
 package io.revmirror.client;
 
+import io.revmirror.engine.model.Scope;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.security.TlsConfig;
 import java.nio.file.Path;
@@ -31,7 +32,10 @@ public interface ClientProvider {
   StoreClient startStoreClient(Settings settings);
 
   Mirror startMirror(
-      Settings settings, @Nullable Path cacheDirectory, @Nullable Endpoint peerEndpoint);
+      Settings settings,
+      Scope scope,
+      @Nullable Path cacheDirectory,
+      @Nullable Endpoint peerEndpoint);
 
   /** Waits until {@code mirror} serves reads, or makes no progress for {@code timeoutNanos}. */
   void waitForFirstLoad(Mirror mirror, long timeoutNanos);

@@ -23,7 +23,9 @@ public abstract class CommitEvent {
    * Returns copies of the changes to rows of {@code table}; {@link Table#RAW} gives all changes.
    *
    * @throws RejectedException if {@code table} cannot decode one of the rows. The listener then
-   *     gets {@link ChangeListener#onReload}, even if it catches the exception.
+   *     gets {@link ChangeListener#onReload}, even if it catches the exception. Also, with {@code
+   *     OUT_OF_SCOPE}, if the mirror is partial and {@code table} is not inside one of its
+   *     keyspaces.
    */
   public abstract <T> List<RowChange<T>> getChanges(Table<T> table);
 }

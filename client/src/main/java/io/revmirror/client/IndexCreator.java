@@ -29,7 +29,8 @@ final class IndexCreator {
   }
 
   private static boolean containsIndex(View view, IndexSpec spec) {
-    return view.listIndexes().stream()
-        .anyMatch(index -> index.spec().equals(spec) && index.state() != IndexState.FAILED);
+    return view.findIndex(spec.name())
+        .filter(index -> index.spec().equals(spec) && index.state() != IndexState.FAILED)
+        .isPresent();
   }
 }

@@ -4,8 +4,9 @@ import java.time.Duration;
 import java.util.function.Consumer;
 
 /**
- * A full, indexed copy of the store in this process's off-heap memory. Reads take no lock and no
- * network round trip; transactions read locally and commit through the leader.
+ * An indexed copy of the store, or of {@linkplain MirrorBuilder#keyspaces some keyspaces}, in this
+ * process's off-heap memory. Reads take no lock and no network round trip; transactions read
+ * locally and commit through the leader.
  *
  * <pre>{@code
  * try (Mirror mirror = Mirror.builder().endpoints("store1:7400,store2:7400").connect()) {
@@ -30,8 +31,8 @@ public interface Mirror extends Client {
 
   /**
    * Calls {@link ChangeListener#onReload} once the mirror is ready, also if it already is, and then
-   * {@link ChangeListener#onCommit} for every later commit, in revision order and one call at a
-   * time. A slow listener delays neither the mirror nor other listeners.
+   * {@link ChangeListener#onCommit} for every later commit that changes a mirrored row, in revision
+   * order and one call at a time. A slow listener delays neither the mirror nor other listeners.
    */
   ListenerRegistration addListener(ChangeListener listener);
 

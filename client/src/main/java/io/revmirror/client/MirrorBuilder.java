@@ -3,9 +3,12 @@ package io.revmirror.client;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.client.internal.support.Timeouts;
+import io.revmirror.engine.model.Scope;
 import io.revmirror.protocol.Endpoint;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a {@link Mirror}. */
@@ -13,6 +16,7 @@ public final class MirrorBuilder extends ClientBuilder<MirrorBuilder> {
   private long connectTimeoutNanos = SECONDS.toNanos(30);
   private @Nullable Path cacheDirectory;
   private @Nullable Endpoint peerEndpoint;
+  private Scope scope = Scope.ALL;
 
   MirrorBuilder() {}
 
@@ -23,8 +27,30 @@ public final class MirrorBuilder extends ClientBuilder<MirrorBuilder> {
   }
 
   /**
+   * Makes this a partial mirror, which holds and receives only the keyspaces with these {@code
+   * prefixes}, all at one revision. A read outside them fails with {@code OUT_OF_SCOPE}; writes may
+   * name any key. Each prefix must be exactly that of a keyspace, which {@code revmirror keyspace
+   * create} declares. Default: all keys.
+   *
+   * @throws IllegalArgumentException if there is no prefix, or one is empty or inside another
+   */
+  public MirrorBuilder keyspaces(String... prefixes) {
+    return keyspaces(List.of(prefixes));
+  }
+
+  /** Like {@link #keyspaces(String...)}. */
+  public MirrorBuilder keyspaces(Collection<String> prefixes) {
+    if (prefixes.isEmpty()) {
+      throw new IllegalArgumentException("keyspaces needs at least one prefix");
+    }
+    scope = Scope.of(prefixes.toArray(String[]::new));
+    return this;
+  }
+
+  /**
    * Sets a directory in which the mirror keeps a current copy, so that the next start, also after a
-   * crash, needs only the changes since. The files hold all data, unencrypted. Default: none.
+   * crash, needs only the changes since. The files hold all mirrored data, unencrypted. Default:
+   * none.
    */
   public MirrorBuilder cacheDirectory(Path cacheDirectory) {
     this.cacheDirectory = cacheDirectory.toAbsolutePath();
@@ -45,7 +71,7 @@ public final class MirrorBuilder extends ClientBuilder<MirrorBuilder> {
    * Starts a mirror and waits until it serves reads.
    *
    * @throws UnavailableException if it makes no progress for the connect timeout
-   * @throws RejectedException if the store denies access
+   * @throws RejectedException if the store denies access, or lacks one of the keyspaces
    */
   public Mirror connect() {
     Mirror mirror = start();
@@ -63,7 +89,7 @@ public final class MirrorBuilder extends ClientBuilder<MirrorBuilder> {
    * NOT_READY} until it has loaded.
    */
   public Mirror start() {
-    return getProvider().startMirror(createSettings(), cacheDirectory, peerEndpoint);
+    return getProvider().startMirror(createSettings(), scope, cacheDirectory, peerEndpoint);
   }
 
   @Override

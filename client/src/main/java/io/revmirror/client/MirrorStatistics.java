@@ -13,6 +13,8 @@ import java.time.Duration;
  * @param digestMismatchCount the reloads that were caused by a difference from the store
  * @param snapshotBytes the compressed snapshot bytes received over the network
  * @param memoryBytes the off-heap memory of the copy
+ * @param streamBytes the uncompressed bytes of the changes that it has received and applied
+ * @param outOfScopeCount how many reads a partial mirror has refused with {@code OUT_OF_SCOPE}
  */
 public record MirrorStatistics(
     MirrorState state,
@@ -22,4 +24,6 @@ public record MirrorStatistics(
     long reloadCount,
     long digestMismatchCount,
     long snapshotBytes,
-    long memoryBytes) {}
+    long memoryBytes,
+    long streamBytes,
+    long outOfScopeCount) {}

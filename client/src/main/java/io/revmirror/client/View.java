@@ -9,6 +9,10 @@ import java.util.function.Consumer;
  * All rows and indexes at exactly one revision. A view is used by one thread at a time, and throws
  * {@link IllegalStateException} once it has ended. Everything it returns is a copy that stays
  * valid.
+ *
+ * <p>On a {@linkplain MirrorBuilder#keyspaces partial mirror}, a read of a key, range or index that
+ * is not wholly inside one of its keyspaces throws {@link RejectedException} with {@code
+ * OUT_OF_SCOPE}.
  */
 public interface View {
 
@@ -96,6 +100,19 @@ public interface View {
   /** Returns the size of the result of {@link #find(Query)}, without a scan. */
   long count(Query<?> query);
 
-  /** Returns the indexes that exist at this revision, in order of creation. */
-  List<IndexDefinition> listIndexes();
+  /**
+   * Returns the indexes that exist at this revision, in order of creation. A partial mirror does
+   * not know them all, and fails; use {@link #listIndexes(Table)} there.
+   */
+  default List<IndexDefinition> listIndexes() {
+    return listIndexes(Table.RAW);
+  }
+
+  /** Returns the indexes whose key prefix lies inside {@code table}, in order of creation. */
+  List<IndexDefinition> listIndexes(Table<?> table);
+
+  /**
+   * Returns the index named {@code indexName}. A partial mirror fails unless it holds that index.
+   */
+  Optional<IndexDefinition> findIndex(String indexName);
 }

@@ -110,6 +110,12 @@ final class IndexCommand {
   static final class ListCommand extends Subcommand {
     record Result(long revision, List<Description> indexes) {}
 
+    @Option(
+        names = "--prefix",
+        paramLabel = "PREFIX",
+        description = "List only the indexes inside this key prefix. A partial mirror needs it.")
+    String keyPrefix = "";
+
     record Description(
         String name,
         String prefix,
@@ -146,7 +152,7 @@ final class IndexCommand {
           getClient()
               .read(
                   view ->
-                      view.listIndexes().stream()
+                      view.listIndexes(Table.ofBytes(keyPrefix)).stream()
                           .map(index -> Description.fromDefinition(view, index))
                           .toList());
       List<Description> indexes = catalog.value();

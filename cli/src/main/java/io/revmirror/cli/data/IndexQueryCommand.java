@@ -38,11 +38,10 @@ final class IndexQueryCommand extends QueryCommand {
    * Leaves {@code text} as it is if the index or field is missing, which the query then reports.
    */
   private Object parseValue(View view, int fieldIndex, String text) {
-    return view.listIndexes().stream()
+    return view.findIndex(name)
         .map(IndexDefinition::spec)
-        .filter(spec -> spec.name().equals(name) && fieldIndex < spec.fields().size())
+        .filter(spec -> fieldIndex < spec.fields().size())
         .map(spec -> IndexFieldSyntax.parseValue(spec.fields().get(fieldIndex), text))
-        .findAny()
         .orElse(text);
   }
 }

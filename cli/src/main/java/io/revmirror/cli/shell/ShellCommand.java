@@ -8,9 +8,11 @@ import io.revmirror.cli.command.Invocation;
 import io.revmirror.cli.command.ShutdownDelay;
 import io.revmirror.cli.command.Subcommand;
 import io.revmirror.cli.command.TerminalText;
+import io.revmirror.cli.command.UsageException;
 import io.revmirror.cli.data.DataCommands;
 import io.revmirror.client.Client;
 import io.revmirror.client.Mirror;
+import io.revmirror.client.MirrorBuilder;
 import io.revmirror.client.MirrorStatistics;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.UnavailableException;
@@ -18,6 +20,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +35,12 @@ public final class ShellCommand extends Subcommand {
 
   @Option(names = "--mirror", description = "Read from and commit through an embedded mirror.")
   boolean usesMirror;
+
+  @Option(
+      names = "--keyspace",
+      paramLabel = "PREFIX",
+      description = "With --mirror, hold only this keyspace. Repeat it for several.")
+  List<String> keyspaces = new ArrayList<>();
 
   /** Returns the commands that work both in the shell and on their own. */
   public static List<Class<?>> getClientCommandTypes() {
@@ -57,9 +66,13 @@ public final class ShellCommand extends Subcommand {
   private Client openClient() {
     Invocation options = getInvocation();
     if (!usesMirror) {
+      if (!keyspaces.isEmpty()) {
+        throw new UsageException("--keyspace needs --mirror");
+      }
       return options.configureBuilder(StoreClient.builder()).connect();
     }
-    Mirror mirror = options.configureBuilder(Mirror.builder()).start();
+    MirrorBuilder builder = options.configureBuilder(Mirror.builder());
+    Mirror mirror = (keyspaces.isEmpty() ? builder : builder.keyspaces(keyspaces)).start();
     waitWhileLoading(mirror);
     return mirror;
   }

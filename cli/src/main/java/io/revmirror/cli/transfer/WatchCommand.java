@@ -1,6 +1,7 @@
 package io.revmirror.cli.transfer;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.revmirror.cli.command.CommandException;
 import io.revmirror.cli.command.Json;
 import io.revmirror.cli.command.ShutdownDelay;
 import io.revmirror.cli.command.Subcommand;
@@ -16,10 +17,14 @@ import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeCursor;
 import io.revmirror.engine.batch.ChangeType;
 import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.model.Scope;
 import io.revmirror.engine.model.StoredRow;
+import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.cluster.ClusterSelector;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.SystemEnvironment;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalLong;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -27,7 +32,10 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "watch", description = "Print each change to the keys that start with a prefix.")
 final class WatchCommand extends Subcommand implements StreamListener {
-  @Parameters(paramLabel = "PREFIX", arity = "0..1", description = "Default: all keys.")
+  @Parameters(
+      paramLabel = "PREFIX",
+      arity = "0..1",
+      description = "Default: all keys, or those of --keyspace.")
   String prefix = "";
 
   @Option(
@@ -54,6 +62,13 @@ final class WatchCommand extends Subcommand implements StreamListener {
           "Print a line after each commit's last change. --json always marks that change.")
   boolean showsCommits;
 
+  @Option(
+      names = "--keyspace",
+      paramLabel = "PREFIX",
+      description =
+          "Receive only this keyspace, as a certificate with key prefixes must. Repeat it for several.")
+  List<String> keyspaces = new ArrayList<>();
+
   private long changeCount;
 
   @Override
@@ -65,10 +80,16 @@ final class WatchCommand extends Subcommand implements StreamListener {
     if (afterRevision < 0) {
       throw new UsageException("--after must not be negative: " + afterRevision);
     }
+    Scope scope = keyspaces.isEmpty() ? Scope.ALL : Scope.of(keyspaces.toArray(String[]::new));
+    if (!prefix.isEmpty() && !scope.containsKey(Keys.fromString(prefix))) {
+      throw new CommandException(
+          ErrorCode.OUT_OF_SCOPE,
+          "prefix '%s' is not inside one of the keyspaces %s".formatted(prefix, scope));
+    }
     ClusterSelector selector =
         new ClusterSelector(getInvocation().getEndpoints(), getInvocation().getExpectedClusterId());
     try (Environment environment = SystemEnvironment.create(getInvocation().getTlsConfig());
-        ChangeStream stream = new ChangeStream(environment, selector)) {
+        ChangeStream stream = new ChangeStream(environment, selector, scope)) {
       ShutdownDelay.joinUntilSignal(
           stream.follow(afterRevision, OptionalLong.empty(), this).getCompletion());
     }

@@ -98,6 +98,16 @@ public final class MirrorMetrics implements MeterBinder {
         "snapshot.bytes",
         "Snapshot bytes received",
         source -> source.getStatistics().snapshotBytes());
+    addCounter(
+        registry,
+        "stream.bytes",
+        "Uncompressed bytes of the changes received",
+        source -> source.getStatistics().streamBytes());
+    addCounter(
+        registry,
+        "out.of.scope.reads",
+        "Reads outside the keyspaces of a partial mirror",
+        source -> source.getStatistics().outOfScopeCount());
     addStageTimers(registry);
   }
 

@@ -21,6 +21,7 @@ import io.revmirror.client.internal.read.SourceView;
 import io.revmirror.client.internal.read.StalenessBound;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.SchemaDefinition;
+import io.revmirror.engine.model.Scope;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.security.CertificateStatus;
@@ -39,7 +40,10 @@ import org.jspecify.annotations.Nullable;
 abstract class AbstractClient implements Client {
   private final ClientSupervisor supervisor;
 
-  AbstractClient(ClientSupervisor supervisor) {
+  private final Scope scope;
+
+  AbstractClient(ClientSupervisor supervisor, Scope scope) {
+    this.scope = scope;
     this.supervisor = supervisor;
   }
 
@@ -265,7 +269,8 @@ abstract class AbstractClient implements Client {
 
   private UniqueIndexCoverage createUniqueIndexCoverage() {
     return new UniqueIndexCoverage(
-        this::readFreshCatalog,
+        // A partial mirror never has the complete catalog.
+        scope.isAll() ? this::readFreshCatalog : CompletableFuture::new,
         () ->
             getContext()
                 .getEnvironment()

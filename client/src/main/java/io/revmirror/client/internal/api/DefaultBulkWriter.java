@@ -5,10 +5,8 @@ import io.revmirror.client.Client;
 import io.revmirror.client.OutcomeUnknownException;
 import io.revmirror.client.Table;
 import io.revmirror.client.TransactionOptions;
-import io.revmirror.client.UnavailableException;
 import io.revmirror.client.internal.Futures;
 import io.revmirror.engine.Engine;
-import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.TransactionId;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -32,7 +30,6 @@ final class DefaultBulkWriter extends BulkWriter {
 
   private static final int MAX_BYTES_IN_FLIGHT = 6 << 20;
 
-  private final Client client;
   private final JobTransactions transactions;
   private final OverloadBackoff backoff;
   private final UniqueIndexCoverage uniqueIndexes;
@@ -40,11 +37,10 @@ final class DefaultBulkWriter extends BulkWriter {
   private final Deque<BulkCommit> commitsInFlight = new ArrayDeque<>();
   private final Set<ByteBuffer> keysInFlight = new HashSet<>();
   private final AtomicLong revision = new AtomicLong();
+  private final JobIndexes indexes;
   private BulkCommit openCommit;
   private long savedCount;
   private @Nullable Throwable failure;
-  private @Nullable IndexCatalog catalog;
-  private @Nullable UnavailableException catalogFailure;
   private boolean isClosed;
 
   /** Whether a call has thrown {@code failure}, after which no commit starts another attempt. */
@@ -56,7 +52,7 @@ final class DefaultBulkWriter extends BulkWriter {
       OverloadBackoff backoff,
       UniqueIndexCoverage uniqueIndexes,
       TransactionOptions options) {
-    this.client = client;
+    this.indexes = new JobIndexes(client);
     this.transactions = transactions;
     this.backoff = backoff;
     this.uniqueIndexes = uniqueIndexes;
@@ -72,7 +68,7 @@ final class DefaultBulkWriter extends BulkWriter {
   @Override
   public <T> void put(Table<T> table, String key, T value) {
     byte[] rawKey = table.toRawKey(key);
-    addWrite(rawKey, DefaultTable.from(table).encodeValue(rawKey, null, value, this::getCatalog));
+    addWrite(rawKey, DefaultTable.from(table).encodeValue(rawKey, null, value, indexes));
   }
 
   @Override
@@ -119,23 +115,6 @@ final class DefaultBulkWriter extends BulkWriter {
       flush();
     }
     isClosed = true;
-  }
-
-  /** Reads the indexes once, and only if the check of a typed value needs them. */
-  private IndexCatalog getCatalog() {
-    // A read may wait for its timeout, so a failed one is not repeated for each row.
-    if (catalogFailure != null) {
-      throw catalogFailure;
-    }
-    if (catalog == null) {
-      try {
-        catalog = client.read(view -> ((DefaultView) view).getSource().getCatalog()).value();
-      } catch (UnavailableException e) {
-        catalogFailure = e;
-        throw e;
-      }
-    }
-    return catalog;
   }
 
   private void addWrite(byte[] key, byte @Nullable [] value) {

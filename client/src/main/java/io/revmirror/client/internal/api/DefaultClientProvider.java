@@ -18,6 +18,7 @@ import io.revmirror.client.internal.codec.jackson2.Jackson2Binding;
 import io.revmirror.client.internal.codec.jackson3.Jackson3Binding;
 import io.revmirror.client.internal.sync.LoadOptions;
 import io.revmirror.client.internal.sync.RetainedState;
+import io.revmirror.engine.model.Scope;
 import io.revmirror.engine.snapshot.ZstdLibrary;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.cluster.ClusterSelector;
@@ -51,11 +52,14 @@ public final class DefaultClientProvider implements ClientProvider {
 
   @Override
   public Mirror startMirror(
-      Settings settings, @Nullable Path cacheDirectory, @Nullable Endpoint peerEndpoint) {
+      Settings settings,
+      Scope scope,
+      @Nullable Path cacheDirectory,
+      @Nullable Endpoint peerEndpoint) {
     ZstdLibrary.requireLoaded();
     return new DefaultMirror(
         createContextFactory(settings),
-        new RetainedState(new LoadOptions(cacheDirectory, peerEndpoint)),
+        new RetainedState(new LoadOptions(scope, cacheDirectory, peerEndpoint)),
         settings.executor() == null ? BurstExecutor.ofPlatformThreads("revmirror-listener") : null);
   }
 

@@ -5,6 +5,7 @@ import io.revmirror.client.Row;
 import io.revmirror.client.RowChange;
 import io.revmirror.client.Table;
 import io.revmirror.client.internal.read.RowSource;
+import io.revmirror.client.internal.read.ScopeCheck;
 import io.revmirror.engine.batch.ChangeCursor;
 import io.revmirror.engine.batch.ChangeType;
 import io.revmirror.engine.model.CommitOrigin;
@@ -23,13 +24,15 @@ final class DefaultCommitEvent extends CommitEvent {
 
   private final long revision;
   private final IndexCatalog catalog;
+  private final ScopeCheck scopeCheck;
   private final TransactionId transactionId;
   private final Optional<CommitOrigin> origin;
   private final List<RawChange> changes = new ArrayList<>();
   private final CompletableFuture<Void> decodeFailure = new CompletableFuture<>();
 
   /** Copies the row changes of the current commit of {@code cursor}. */
-  DefaultCommitEvent(ChangeCursor cursor, IndexCatalog catalog) {
+  DefaultCommitEvent(ChangeCursor cursor, IndexCatalog catalog, ScopeCheck scopeCheck) {
+    this.scopeCheck = scopeCheck;
     this.catalog = catalog;
     revision = cursor.getRevision();
     transactionId = cursor.getTransactionId();
@@ -61,6 +64,7 @@ final class DefaultCommitEvent extends CommitEvent {
 
   @Override
   public <T> List<RowChange<T>> getChanges(Table<T> table) {
+    scopeCheck.requirePrefix("changes", table.toRawKey(""));
     return changes.stream()
         .filter(change -> DefaultTable.from(table).containsKey(change.key()))
         .map(

@@ -31,7 +31,7 @@ final class DefaultMirror extends AbstractClient implements Mirror {
       Supplier<ClientContext> contextFactory,
       RetainedState state,
       @Nullable Executor listenerExecutor) {
-    super(new ClientSupervisor(contextFactory, state));
+    super(new ClientSupervisor(contextFactory, state), state.getScopeCheck().getScope());
     this.state = state;
     this.listenerExecutor =
         listenerExecutor != null
@@ -47,7 +47,8 @@ final class DefaultMirror extends AbstractClient implements Mirror {
   @Override
   public ListenerRegistration addListener(ChangeListener listener) {
     ListenerDispatcher dispatcher =
-        new ListenerDispatcher(requireNonNull(listener, "listener"), listenerExecutor);
+        new ListenerDispatcher(
+            requireNonNull(listener, "listener"), listenerExecutor, state.getScopeCheck());
     state.getSubscribers().add(dispatcher);
     return () -> {
       dispatcher.close();

@@ -134,11 +134,17 @@ class DefaultView implements View {
   }
 
   @Override
-  public final List<IndexDefinition> listIndexes() {
+  public final List<IndexDefinition> listIndexes(Table<?> table) {
     getSource().recordCatalogRead();
-    return getSource().getCatalog().definitions().stream()
+    return getSource().listIndexes(table.toRawKey("")).stream()
         .map(IndexDefinition::createCopy)
         .toList();
+  }
+
+  @Override
+  public final Optional<IndexDefinition> findIndex(String indexName) {
+    getSource().recordCatalogRead();
+    return Optional.ofNullable(getSource().findIndex(indexName)).map(IndexDefinition::createCopy);
   }
 
   RowSource getSource() {

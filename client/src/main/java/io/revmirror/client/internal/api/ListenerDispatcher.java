@@ -1,6 +1,7 @@
 package io.revmirror.client.internal.api;
 
 import io.revmirror.client.ChangeListener;
+import io.revmirror.client.internal.read.ScopeCheck;
 import io.revmirror.client.internal.sync.BatchSubscriber;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeCursor;
@@ -36,6 +37,7 @@ final class ListenerDispatcher implements BatchSubscriber {
 
   private final ChangeListener listener;
   private final Executor executor;
+  private final ScopeCheck scopeCheck;
 
   private final Queue<Delivery> deliveries = new ArrayDeque<>();
   private long queuedBytes;
@@ -47,7 +49,8 @@ final class ListenerDispatcher implements BatchSubscriber {
   private @Nullable Thread drainingThread;
   private volatile boolean isClosed;
 
-  ListenerDispatcher(ChangeListener listener, Executor executor) {
+  ListenerDispatcher(ChangeListener listener, Executor executor, ScopeCheck scopeCheck) {
+    this.scopeCheck = scopeCheck;
     this.listener = listener;
     this.executor = executor;
   }
@@ -59,7 +62,7 @@ final class ListenerDispatcher implements BatchSubscriber {
     int byteCount = batch.getBytes().length;
     if (queuedBytes + byteCount > MAX_QUEUED_BYTES) {
       onReload(batch.getRevision());
-    } else {
+    } else if (batch.hasCommits()) {
       addDelivery(new Delivery(() -> deliverCommits(batch, catalog), byteCount));
     }
   }
@@ -168,7 +171,7 @@ final class ListenerDispatcher implements BatchSubscriber {
   private boolean deliverCommits(ChangeBatch batch, IndexCatalog catalog) {
     ChangeCursor cursor = batch.openCursor();
     while (!isClosed && cursor.nextCommit()) {
-      DefaultCommitEvent event = new DefaultCommitEvent(cursor, catalog);
+      DefaultCommitEvent event = new DefaultCommitEvent(cursor, catalog, scopeCheck);
       if (event.hasChanges()) {
         listener.onCommit(event);
       }

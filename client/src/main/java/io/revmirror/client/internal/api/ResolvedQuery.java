@@ -64,7 +64,7 @@ record ResolvedQuery(int space, KeyRange range) {
   }
 
   private static IndexDefinition getReadyIndex(RowSource source, String indexName) {
-    IndexDefinition index = source.getCatalog().findByName(indexName);
+    IndexDefinition index = source.findIndex(indexName);
     if (index == null) {
       throw new RejectedException(
           ErrorCode.INDEX_NOT_FOUND, "index " + indexName + " does not exist");

@@ -5,6 +5,7 @@ import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.codec.MalformedDataException;
+import io.revmirror.engine.codec.Sha256;
 import io.revmirror.engine.disk.Disk;
 import io.revmirror.engine.disk.DiskFile;
 import java.io.Closeable;
@@ -25,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>Nothing is synced. A batch's history hash covers its commits and its predecessor, so replay
- * detects a torn block, a missing segment and one from another history, and stops there.
+ * detects a torn block, a missing segment and one from another history, and stops there. The
+ * batches of two scopes have the same hashes, so a segment's name identifies its scope.
  */
 final class CacheLog implements Closeable {
   static final int MAX_BLOCK_BYTES = 64 << 20;
@@ -33,15 +35,24 @@ final class CacheLog implements Closeable {
   /** Publishing frees replaced rows, whose memory is then reused while it is still cached. */
   private static final int APPLY_GROUP_BYTES = 32 << 10;
 
-  private static final Pattern SEGMENT_NAME = Pattern.compile("mirror-[0-9a-f]{16}\\.log");
+  private static final Pattern SEGMENT_NAME =
+      Pattern.compile("mirror-[0-9a-f]{16}(-[0-9a-f]{16})?\\.log");
+
+  private static final int REVISION_END_INDEX = "mirror-".length() + 16;
 
   private final Disk disk;
   private final Path directory;
+  private final String nameSuffix;
   private @Nullable Closeable lock;
   private @Nullable DiskFile segment;
   private String segmentName = "";
 
-  CacheLog(Disk disk, Path directory) {
+  /** {@code encodedScope} is empty for a full mirror. */
+  CacheLog(Disk disk, Path directory, byte[] encodedScope) {
+    nameSuffix =
+        encodedScope.length == 0
+            ? ".log"
+            : "-%016x.log".formatted(new ByteReader(Sha256.computeHash(encodedScope)).readLong());
     this.disk = disk;
     this.directory = directory;
   }
@@ -53,6 +64,9 @@ final class CacheLog implements Closeable {
   long replayBatches(Engine engine, Runnable onProgress) throws IOException {
     long logBytes = 0;
     for (String name : listSegmentNames()) {
+      if (!name.substring(REVISION_END_INDEX).equals(nameSuffix)) {
+        continue;
+      }
       try (DiskFile file = disk.openForReading(directory.resolve(name))) {
         logBytes += file.getSize();
         for (long position = 0; position >= 0; ) {
@@ -69,7 +83,7 @@ final class CacheLog implements Closeable {
     close(); // The directory or the locked file may have been deleted.
     disk.createDirectories(directory);
     lock = disk.acquireLock(directory.resolve("mirror.lock"));
-    segmentName = "mirror-%016x.log".formatted(revision);
+    segmentName = "mirror-%016x".formatted(revision) + nameSuffix;
     disk.delete(directory.resolve(segmentName));
     segment = disk.openForWriting(directory.resolve(segmentName));
   }

@@ -71,7 +71,7 @@ public final class CacheWriter {
     this.context = context;
     this.directory = directory;
     this.cache = cache;
-    log = new CacheLog(context.getEnvironment().getDisk(), directory);
+    log = cache.createLog();
     logWorker = context.getEnvironment().createWorkerPool("revmirror-cache", 1);
     snapshotWorkers = new DrainableExecutor(cache.getWorkers());
     logLimitFactor = context.getEnvironment().getRandom().nextDouble(0.5, 1);

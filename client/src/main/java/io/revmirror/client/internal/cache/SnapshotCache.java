@@ -2,14 +2,17 @@ package io.revmirror.client.internal.cache;
 
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;
+import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.disk.Disk;
 import io.revmirror.engine.disk.DiskTasks;
 import io.revmirror.engine.disk.SnapshotFile;
 import io.revmirror.engine.disk.SnapshotFileWriter;
+import io.revmirror.engine.model.Scope;
 import io.revmirror.protocol.runtime.Environment;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -21,8 +24,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The snapshot and log that a mirror keeps for its next start. It only saves time: a missing,
- * damaged or foreign file is ignored, and a loaded one is served only after the store has confirmed
- * it.
+ * damaged or foreign file is ignored, as is one of another scope, and a loaded one is served only
+ * after the store has confirmed it.
  */
 public final class SnapshotCache {
   /** An engine from the cache, and the size of the log that was replayed into it. */
@@ -33,12 +36,15 @@ public final class SnapshotCache {
   private final Disk disk;
   private final Path directory;
   private final Path path;
+  private final Scope scope;
   private final Executor workers;
   private final int parallelism;
   private final Environment environment;
   private volatile long lastProgressNanos;
 
-  public SnapshotCache(Environment environment, Path directory, Executor workers, int parallelism) {
+  public SnapshotCache(
+      Environment environment, Path directory, Scope scope, Executor workers, int parallelism) {
+    this.scope = scope;
     this.environment = environment;
     this.disk = environment.getDisk();
     this.directory = directory;
@@ -75,6 +81,10 @@ public final class SnapshotCache {
     return disk.exists(path);
   }
 
+  CacheLog createLog() {
+    return new CacheLog(disk, directory, encodeScope(scope));
+  }
+
   Executor getWorkers() {
     return workers;
   }
@@ -95,7 +105,7 @@ public final class SnapshotCache {
         () -> new SnapshotFileWriter(disk, path, SnapshotFileWriter.LARGE_SYNC_INTERVAL_BYTES),
         view,
         clusterId,
-        new byte[0],
+        encodeScope(scope),
         executor,
         parallelism,
         executor::isLimited);
@@ -107,8 +117,7 @@ public final class SnapshotCache {
 
   private CachedCopy replayLog(Engine engine) {
     try {
-      return new CachedCopy(
-          engine, new CacheLog(disk, directory).replayBatches(engine, this::recordProgress));
+      return new CachedCopy(engine, createLog().replayBatches(engine, this::recordProgress));
     } catch (IOException | RuntimeException | OutOfMemoryError e) {
       engine.close();
       throw new CompletionException(e);
@@ -123,10 +132,23 @@ public final class SnapshotCache {
 
   private CompletableFuture<Engine> loadEngine(SnapshotFile file, Set<UUID> clusterIds) {
     UUID cachedClusterId = file.getManifest().clusterId();
-    return clusterIds.contains(cachedClusterId)
+    if (!clusterIds.contains(cachedClusterId)) {
+      return CompletableFuture.failedFuture(
+          new IOException("it belongs to cluster " + cachedClusterId + ", not " + clusterIds));
+    }
+    return Arrays.equals(file.getManifest().attachment(), encodeScope(scope))
         ? file.loadEngine(workers, parallelism)
         : CompletableFuture.failedFuture(
-            new IOException("it belongs to cluster " + cachedClusterId + ", not " + clusterIds));
+            new IOException("it was written by a mirror of other keyspaces"));
+  }
+
+  /** The result is empty for a full mirror, as in the snapshots of releases without keyspaces. */
+  private static byte[] encodeScope(Scope scope) {
+    ByteWriter writer = new ByteWriter();
+    if (!scope.isAll()) {
+      scope.writeTo(writer);
+    }
+    return writer.toByteArray();
   }
 
   void closeResource(Closeable resource) {

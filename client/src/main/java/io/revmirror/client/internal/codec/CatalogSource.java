@@ -5,5 +5,11 @@ import io.revmirror.engine.model.IndexCatalog;
 /** Provides the indexes of one revision. A direct client sends a request for them. */
 @FunctionalInterface
 public interface CatalogSource {
+  /** On a partial mirror, the result has only the indexes inside its keyspaces. */
   IndexCatalog getCatalog();
+
+  /** Returns whether an index that {@link #getCatalog} lacks may cover a key. */
+  default boolean isCatalogPartial() {
+    return false;
+  }
 }

@@ -169,7 +169,7 @@ public final class JsonCodec<T> implements ValueCodec<T> {
         }
         if (difference != null) {
           failure = difference.toException();
-        } else if (inclusion != Inclusion.CONFIGURED || !indexes.isUnavailable()) {
+        } else if (inclusion != Inclusion.CONFIGURED || !indexes.isIncomplete()) {
           return bytes; // While the indexes are unknown, any omitted member may be indexed.
         }
       } catch (IOException e) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class WriteIndexes implements CatalogSource {
   private final CatalogSource source;
   private @Nullable IndexCatalog catalog;
-  private boolean isUnavailable;
+  private boolean isIncomplete;
 
   WriteIndexes(CatalogSource source) {
     this.source = source;
@@ -23,16 +23,17 @@ final class WriteIndexes implements CatalogSource {
     if (catalog == null) {
       try {
         catalog = source.getCatalog();
+        isIncomplete = source.isCatalogPartial();
       } catch (UnavailableException _) {
         catalog = IndexCatalog.EMPTY;
-        isUnavailable = true;
+        isIncomplete = true;
       }
     }
     return catalog;
   }
 
-  /** Returns whether {@link #getCatalog} was called, and its source was unavailable. */
-  boolean isUnavailable() {
-    return isUnavailable;
+  /** Returns whether {@link #getCatalog} was called, and its result may lack an index. */
+  boolean isIncomplete() {
+    return isIncomplete;
   }
 }

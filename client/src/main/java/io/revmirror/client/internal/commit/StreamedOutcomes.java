@@ -2,6 +2,7 @@ package io.revmirror.client.internal.commit;
 
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeCursor;
+import io.revmirror.engine.model.Scope;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.commit.Write;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class StreamedOutcomes {
   /** The stream of a mirror. */
   public interface Stream {
+    /** Returns the keys whose changes the stream carries. */
+    Scope getScope();
+
     /** Returns whether there is a source, and the copy is current. */
     boolean isServing();
 
@@ -51,11 +55,14 @@ public final class StreamedOutcomes {
   /** Passes {@code demand} to the source, unless earlier demands cover it. */
   public void addDemand(StreamDemand demand) {
     boolean isOwnCommit = demand.sessionId() != 0;
-    boolean isCovered =
-        isOwnCommit
-            ? demand.sessionId() == demandedSessionId
-            : demand.revision() <= demandedRevision;
-    if (stream != null && !isCovered) {
+    if (stream == null) {
+      return;
+    }
+    boolean isNewSession = isOwnCommit && demand.sessionId() != demandedSessionId;
+    // A commit that changes nothing has another's revision, which a partial stream does not carry.
+    boolean isNewRevision =
+        demand.revision() > demandedRevision && (!isOwnCommit || !stream.getScope().isAll());
+    if (isNewSession || isNewRevision) {
       demandedRevision = Math.max(demandedRevision, demand.revision());
       demandedSessionId = isOwnCommit ? demand.sessionId() : demandedSessionId;
       stream.sendDemand(demand);
@@ -97,7 +104,7 @@ public final class StreamedOutcomes {
       return false;
     }
     addDemand(new StreamDemand(0, transactionId.sessionId()));
-    if (!stream.isServing()) {
+    if (!stream.isServing() || !containsWrites(stream.getScope(), writes)) {
       return false;
     }
     ExpectedCommit expected = new ExpectedCommit(onCommitted, new CompletableFuture<>());
@@ -114,6 +121,20 @@ public final class StreamedOutcomes {
       }
     }
     return false;
+  }
+
+  /** A partial stream would lack the commit, or some of the rows that it has deleted. */
+  private static boolean containsWrites(Scope scope, List<Write> writes) {
+    return scope.isAll()
+        || writes.stream()
+            .allMatch(
+                write ->
+                    switch (write) {
+                      case Write.Put put -> scope.containsKey(put.key());
+                      case Write.Delete delete -> scope.containsKey(delete.key());
+                      case Write.Increment increment -> scope.containsKey(increment.key());
+                      default -> false;
+                    });
   }
 
   void cancelExpectation(TransactionId transactionId) {

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.revmirror.engine.disk.Disk;
 import io.revmirror.engine.disk.DiskFile;
+import io.revmirror.engine.model.Scope;
+import io.revmirror.engine.snapshot.ChunkLayout;
 import io.revmirror.engine.snapshot.SnapshotManifest;
 import java.io.Closeable;
 import java.io.IOException;
@@ -18,6 +20,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class ChunkSpool implements Closeable {
   private final SnapshotManifest manifest;
+  private final ChunkLayout layout;
   private final DiskFile file;
   private final AtomicLong size = new AtomicLong();
   private final Map<Integer, Long> chunkOffsets = new ConcurrentHashMap<>();
@@ -25,12 +28,18 @@ final class ChunkSpool implements Closeable {
 
   ChunkSpool(Disk disk, Path path, SnapshotManifest manifest) throws IOException {
     this.manifest = manifest;
+    this.layout = new ChunkLayout(manifest);
     this.file = disk.openForWriting(path);
     disk.delete(path);
   }
 
   SnapshotManifest getManifest() {
     return manifest;
+  }
+
+  /** Returns what a requester must be allowed to read. */
+  Scope getChunkScope(int chunkIndex) {
+    return layout.getChunkScope(chunkIndex);
   }
 
   int getChunkBytes(int chunkIndex) {

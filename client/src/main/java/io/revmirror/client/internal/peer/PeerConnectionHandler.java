@@ -17,7 +17,7 @@ import java.util.UUID;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** One connection from another mirror. As at the store, snapshots need read access to all keys. */
+/** One connection from another mirror. {@link SpoolService} checks its access to each chunk. */
 final class PeerConnectionHandler implements ConnectionHandler {
   private final SpoolService service;
   private final Function<Identity, @Nullable Failure> revocationCheck;
@@ -34,12 +34,6 @@ final class PeerConnectionHandler implements ConnectionHandler {
     Failure refusal = revocationCheck.apply(connection.getIdentity());
     if (refusal != null) {
       refuseConnection(connection, requestId, refusal.code(), refusal.message());
-    } else if (!connection.getIdentity().canReadAll()) {
-      refuseConnection(
-          connection,
-          requestId,
-          ErrorCode.PERMISSION_DENIED,
-          "snapshots need read access to all keys");
     } else if (message instanceof Hello hello) {
       handleHello(connection, requestId, hello);
     } else if (clusterId != null && message instanceof ChunkRequest request) {

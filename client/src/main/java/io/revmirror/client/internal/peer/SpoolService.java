@@ -37,6 +37,7 @@ final class SpoolService {
 
   private static final long MAX_BUDGET_DELAY_NANOS = MILLISECONDS.toNanos(250);
 
+  /** {@code chunkIndex} refers to the spool's manifest, which may list only some of the chunks. */
   private record PendingRequest(Connection connection, long requestId, int chunkIndex) {
     void sendFailure(ErrorCode code, String message) {
       connection.send(requestId, new Failure(code, message));
@@ -85,17 +86,24 @@ final class SpoolService {
   }
 
   void handleRequest(Connection connection, long requestId, UUID clusterId, ChunkRequest request) {
-    PendingRequest pending = new PendingRequest(connection, requestId, request.chunkIndex());
+    int chunkIndex = spool == null ? -1 : spool.getManifest().findChunkIndex(request.chunkIndex());
+    PendingRequest pending = new PendingRequest(connection, requestId, chunkIndex);
     if (spool == null
+        || chunkIndex < 0
         || spool.getManifest().revision() != request.snapshotRevision()
         || !spool.getManifest().clusterId().equals(clusterId)) {
       pending.sendFailure(
           ErrorCode.SNAPSHOT_UNAVAILABLE,
-          "this mirror has no snapshot of revision " + request.snapshotRevision());
+          "this mirror has no chunk %d of the snapshot of revision %d"
+              .formatted(request.chunkIndex(), request.snapshotRevision()));
+    } else if (!connection.getIdentity().canReadScope(spool.getChunkScope(chunkIndex))) {
+      pending.sendFailure(
+          ErrorCode.PERMISSION_DENIED,
+          "chunk " + request.chunkIndex() + " is outside the key prefixes of the certificate");
     } else if (waitingRequests.size() + readyRequests.size() + activeReadCount
         >= MAX_PENDING_REQUESTS) {
       refuseAsNotReady(pending);
-    } else if (spool.hasChunk(request.chunkIndex())) {
+    } else if (spool.hasChunk(chunkIndex)) {
       readyRequests.add(pending);
       sendReadyChunks();
     } else {
@@ -174,8 +182,7 @@ final class SpoolService {
   }
 
   private static void refuseAsNotReady(PendingRequest request) {
-    request.sendFailure(
-        ErrorCode.NOT_READY, "chunk " + request.chunkIndex() + " cannot be served yet");
+    request.sendFailure(ErrorCode.NOT_READY, "the chunk cannot be served yet");
   }
 
   private static void closeSpool(ChunkSpool spool) {

@@ -11,6 +11,7 @@ import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.protocol.read.ProbeReply;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
@@ -45,6 +46,7 @@ public final class Replica {
 
   private final ClientContext context;
   private final Observer observer;
+  private final boolean isPartial;
   private final DigestHistory digestHistory = new DigestHistory();
   private final Deque<AnsweredProbe> pendingProbes = new ArrayDeque<>();
   private volatile @Nullable Engine engine;
@@ -54,7 +56,8 @@ public final class Replica {
   private @Nullable Engine retiredEngine;
   private CatchUpGate catchUpGate = new CatchUpGate();
 
-  public Replica(ClientContext context, Observer observer) {
+  public Replica(ClientContext context, Observer observer, boolean isPartial) {
+    this.isPartial = isPartial;
     this.context = context;
     this.observer = observer;
     this.confirmedNanos = context.getNanoTime();
@@ -112,10 +115,12 @@ public final class Replica {
     engine = loaded;
   }
 
-  /** Applies consecutive batches and publishes them together. */
-  public void applyBatches(List<ChangeBatch> batches) {
+  /** Applies consecutive batches, publishes them together, and returns them as applied. */
+  public List<ChangeBatch> applyBatches(List<ChangeBatch> received) {
     context.checkLoopThread();
     Engine current = requireNonNull(engine);
+    List<ChangeBatch> batches =
+        received.getFirst().isScoped() ? trimOverlaps(current, received) : received;
     long[] digests = current.applyBatches(batches);
     for (int index = 0; index < digests.length; index++) {
       ChangeBatch batch = batches.get(index);
@@ -126,6 +131,7 @@ public final class Replica {
       batches.forEach(observer::onPublished);
     }
     confirmProbes(current);
+    return batches;
   }
 
   /** Adds a probe whose sequence is above that of all earlier ones. */
@@ -165,6 +171,30 @@ public final class Replica {
     Stream.of(detachEngine(), retiredEngine).filter(Objects::nonNull).forEach(Engine::close);
   }
 
+  /** Two nodes may end their batches without commits at different revisions. */
+  private static List<ChangeBatch> trimOverlaps(Engine current, List<ChangeBatch> batches) {
+    List<ChangeBatch> trimmed = new ArrayList<>(batches.size());
+    long revision = current.getRevision();
+    long historyHash = current.getWriterView().getHistoryHash();
+    for (ChangeBatch batch : batches) {
+      boolean isOverlapping = batch.getBaseRevision() < revision && !batch.hasCommits();
+      trimmed.add(isOverlapping ? batch.withBase(revision, historyHash) : batch);
+      revision = batch.getRevision();
+      historyHash = batch.getHistoryHash();
+    }
+    return trimmed;
+  }
+
+  /**
+   * A partial copy has no state of its own at a revision that left its keyspaces unchanged. It had
+   * the digest of the preceding one there, and no history hash.
+   */
+  private boolean matchesState(ProbeReply expected, ProbeReply actual) {
+    return (isPartial && actual.revision() < expected.revision())
+        ? actual.digest() == expected.digest()
+        : actual.equals(expected);
+  }
+
   private @Nullable Engine detachEngine() {
     context.checkLoopThread();
     Engine detached = engine;
@@ -182,7 +212,7 @@ public final class Replica {
       // A cached copy is above the reply if the store lost commits before this process started.
       ProbeReply actual =
           digestHistory.findState(Math.max(probe.reply().revision(), probe.appliedRevision()));
-      if (probe.reply().equals(actual)) {
+      if (actual != null && matchesState(probe.reply(), actual)) {
         boolean isFirst = confirmation == null;
         long nowNanos = context.getNanoTime();
         if (isFirst && !catchUpGate.isCaughtUp(nowNanos - probe.sentNanos(), nowNanos)) {

@@ -8,6 +8,8 @@ import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.cluster.ClusterConnections;
 import io.revmirror.client.internal.read.ReadBackend;
+import io.revmirror.client.internal.read.ScopeCheck;
+import io.revmirror.client.internal.read.ScopedView;
 import io.revmirror.client.internal.read.SourceView;
 import io.revmirror.client.internal.read.StalenessBound;
 import io.revmirror.client.internal.trace.TraceRecorder;
@@ -38,12 +40,17 @@ public final class ReplicaBackend implements ReadBackend {
   private final ReplicaWaiters waiters;
   private final TransactionTracer tracer;
 
+  /** Null for a full mirror. */
+  private final @Nullable ScopeCheck scopeCheck;
+
   public ReplicaBackend(
       ClientContext context,
       ClusterConnections cluster,
       Replica replica,
       ReplicaWaiters waiters,
-      TransactionTracer tracer) {
+      TransactionTracer tracer,
+      ScopeCheck scopeCheck) {
+    this.scopeCheck = scopeCheck.getScope().isAll() ? null : scopeCheck;
     this.context = context;
     this.cluster = cluster;
     this.replica = replica;
@@ -133,7 +140,8 @@ public final class ReplicaBackend implements ReadBackend {
       throw e;
     }
     cluster.raiseMinReadRevision(revision);
-    return new ReplicaView(this, view, confirmation);
+    SourceView unchecked = new ReplicaView(this, view, confirmation);
+    return scopeCheck == null ? unchecked : new ScopedView(unchecked, scopeCheck);
   }
 
   @Override

@@ -92,10 +92,10 @@ public final class ReplicaWaiters {
     }
   }
 
-  /** Called on the loop when the store denies this mirror access. */
-  public void failFreshnessWaiters(Supplier<RevmirrorException> failure) {
+  /** Called on the loop when the store refuses the probes up to {@code lastSequence}. */
+  public void failFreshnessWaiters(long lastSequence, Supplier<RevmirrorException> failure) {
     context.checkLoopThread();
-    removeWaiters(freshnessWaiters, _ -> true)
+    removeWaiters(freshnessWaiters, waiter -> waiter.target() <= lastSequence)
         .forEach(waiter -> waiter.future().completeExceptionally(failure.get()));
   }
 

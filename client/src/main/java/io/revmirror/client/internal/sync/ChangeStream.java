@@ -11,6 +11,7 @@ import io.revmirror.client.internal.Futures;
 import io.revmirror.client.internal.ProcessHistory;
 import io.revmirror.client.internal.cluster.ClusterConnections;
 import io.revmirror.client.internal.cluster.NodeLink;
+import io.revmirror.engine.model.Scope;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.cluster.ClusterSelector;
@@ -62,6 +63,16 @@ public final class ChangeStream implements AutoCloseable {
       @Nullable StreamPosition savedPosition,
       String name,
       @Nullable LongSupplier progressSupplier) {
+    this(environment, configuredSelector, Scope.ALL, savedPosition, name, progressSupplier);
+  }
+
+  private ChangeStream(
+      Environment environment,
+      ClusterSelector configuredSelector,
+      Scope scope,
+      @Nullable StreamPosition savedPosition,
+      String name,
+      @Nullable LongSupplier progressSupplier) {
     ProcessHistory process = new ProcessHistory();
     selector = configuredSelector;
     savedRevision = savedPosition == null ? 0 : savedPosition.revision();
@@ -80,7 +91,7 @@ public final class ChangeStream implements AutoCloseable {
             environment,
             /* ownsEnvironment= */ false);
     cluster = new ClusterConnections(context);
-    subscriber = new FeedSubscriber(context, cluster, progressSupplier);
+    subscriber = new FeedSubscriber(context, cluster, scope, progressSupplier);
     cluster.addChangeHandler(this::onClusterChanged);
     context.addComponent(this::onTick, () -> failCalls(context.createClosedFailure()));
     context.start();
@@ -88,7 +99,12 @@ public final class ChangeStream implements AutoCloseable {
 
   /** Creates a stream without a saved position, which {@code status} shows as a watch. */
   public ChangeStream(Environment environment, ClusterSelector selector) {
-    this(environment, selector, null, "watch", null);
+    this(environment, selector, Scope.ALL);
+  }
+
+  /** Creates a watch whose batches have only the changes in {@code scope}. */
+  public ChangeStream(Environment environment, ClusterSelector selector, Scope scope) {
+    this(environment, selector, scope, null, "watch", null);
   }
 
   /** Returns the failure of a consumer whose commit of {@code revision} is not the cluster's. */

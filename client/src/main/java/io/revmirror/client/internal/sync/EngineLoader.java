@@ -11,6 +11,7 @@ import io.revmirror.client.internal.cluster.ClusterConnections;
 import io.revmirror.client.internal.peer.PeerServer;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.model.Scope;
 import io.revmirror.engine.snapshot.SnapshotManifest;
 import io.revmirror.engine.store.OffHeapEngine;
 import io.revmirror.protocol.cluster.Hello;
@@ -46,6 +47,7 @@ final class EngineLoader {
 
   private final ClientContext context;
   private final ClusterConnections cluster;
+  private final Scope scope;
   private final WorkerPool workers;
   private final @Nullable SnapshotCache cache;
   private final @Nullable CacheWriter cacheWriter;
@@ -58,6 +60,7 @@ final class EngineLoader {
   EngineLoader(ClientContext context, ClusterConnections cluster, RetainedState state) {
     LoadOptions options = state.options;
     finishedDownloadBytes = state.finishedDownloadBytes;
+    scope = options.scope();
     this.context = context;
     this.cluster = cluster;
     Environment environment = context.getEnvironment();
@@ -74,7 +77,7 @@ final class EngineLoader {
     cache =
         cacheDirectory == null
             ? null
-            : new SnapshotCache(environment, cacheDirectory, workers, workerCount);
+            : new SnapshotCache(environment, cacheDirectory, scope, workers, workerCount);
     cacheWriter =
         cacheDirectory == null || cache == null
             ? null
@@ -204,7 +207,8 @@ final class EngineLoader {
             hello,
             0,
             0,
-            peers == null ? 0 : peers.getPort());
+            peers == null ? 0 : peers.getPort(),
+            scope);
     SnapshotSink.Factory<Engine> sinkFactory =
         peers == null ? EngineSink::new : peers.shareChunks(EngineSink::new);
     SnapshotDownload<Engine> started =

@@ -9,6 +9,7 @@ import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.cluster.ClusterConnections;
 import io.revmirror.client.internal.replica.AnsweredProbe;
 import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.model.Scope;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.cluster.ClusterHistory;
@@ -32,6 +33,7 @@ final class FeedSubscriber implements Subscriber {
 
   private final ClientContext context;
   private final ClusterConnections cluster;
+  private final Scope scope;
   private final Subscription subscription;
   private final @Nullable LongSupplier progressSupplier;
   private @Nullable StreamFeed feed;
@@ -49,7 +51,11 @@ final class FeedSubscriber implements Subscriber {
   private long outageTicks;
 
   FeedSubscriber(
-      ClientContext context, ClusterConnections cluster, @Nullable LongSupplier progressSupplier) {
+      ClientContext context,
+      ClusterConnections cluster,
+      Scope scope,
+      @Nullable LongSupplier progressSupplier) {
+    this.scope = scope;
     this.context = context;
     this.cluster = cluster;
     this.progressSupplier = progressSupplier;
@@ -104,19 +110,24 @@ final class FeedSubscriber implements Subscriber {
   }
 
   @Override
+  public Scope getScope() {
+    return scope;
+  }
+
+  @Override
   public long getRevision() {
     return revision;
   }
 
   @Override
   public Subscribe createRequest(RpcConnection connection) {
-    return new Subscribe(revision, 0, Subscribe.Mode.WATCH);
+    return new Subscribe(revision, 0, Subscribe.Mode.WATCH, scope);
   }
 
   @Override
   public Probe createProbe(RpcConnection connection) {
     long progress = progressSupplier == null ? revision : progressSupplier.getAsLong();
-    return new Probe(progress, Probe.WATCHING, 0, 0, Long.hashCode(subscription.getSeed()));
+    return new Probe(progress, Probe.WATCHING, 0, 0, Long.hashCode(subscription.getSeed()), scope);
   }
 
   /** A node pushes its revocations only if it has any, and before it answers a request. */
@@ -178,6 +189,13 @@ final class FeedSubscriber implements Subscriber {
   @Override
   public void onAccessDenied(RpcException cause) {
     if (cause.getCode() == ErrorCode.PERMISSION_DENIED) {
+      endFeed(Failures.fromRpc(cause));
+    }
+  }
+
+  @Override
+  public void onProbeFailed(long sequence, RpcException cause) {
+    if (cause.getCode() == ErrorCode.KEYSPACE_NOT_FOUND) {
       endFeed(Failures.fromRpc(cause));
     }
   }

@@ -18,6 +18,8 @@ import io.revmirror.client.internal.replica.ReplicaWaiters;
 import io.revmirror.client.internal.trace.TransactionTracer;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.model.Scope;
+import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.propagation.MinRevisionRequest;
 import io.revmirror.protocol.read.Probe;
@@ -65,12 +67,15 @@ public final class MirrorSync implements Replica.Observer, Subscriber, StreamedO
   private CompletableFuture<?> previousStep = CompletableFuture.allOf();
   private long nextLoadNanos;
 
+  /** Whether the last probe found a keyspace missing. The copy is kept, in case it returns. */
+  private boolean isScopeRefused;
+
   public MirrorSync(ClientContext context, ClusterConnections cluster, RetainedState state) {
     this.state = state;
     this.context = context;
     this.cluster = cluster;
     nextLoadNanos = context.getNanoTime();
-    replica = new Replica(context, this);
+    replica = new Replica(context, this, /* isPartial= */ !state.options.scope().isAll());
     loader = new EngineLoader(context, cluster, state);
     subscription = new Subscription(context, cluster, this);
     hedger = new StreamHedger(context.getLoop(), context::getNanoTime, subscription::fetchBatches);
@@ -92,7 +97,7 @@ public final class MirrorSync implements Replica.Observer, Subscriber, StreamedO
   }
 
   public ReadBackend createBackend() {
-    return new ReplicaBackend(context, cluster, replica, waiters, tracer);
+    return new ReplicaBackend(context, cluster, replica, waiters, tracer, state.scopeCheck);
   }
 
   /** Thread-safe. */
@@ -113,7 +118,9 @@ public final class MirrorSync implements Replica.Observer, Subscriber, StreamedO
         state.reloadCount.get(),
         state.digestMismatchCount.get(),
         loader.getReceivedBytes(),
-        engine == null ? 0 : engine.getMemoryUsage().reservedBytes());
+        engine == null ? 0 : engine.getMemoryUsage().reservedBytes(),
+        state.streamBytes.get(),
+        state.scopeCheck.getRefusalCount());
   }
 
   /** Returns a test of whether loading or catching up has advanced since this call. Thread-safe. */
@@ -141,8 +148,13 @@ public final class MirrorSync implements Replica.Observer, Subscriber, StreamedO
   }
 
   @Override
+  public Scope getScope() {
+    return state.options.scope();
+  }
+
+  @Override
   public State getState() {
-    if (replica.getEngine() == null) {
+    if (replica.getEngine() == null || isScopeRefused) {
       return State.IDLE;
     }
     return switch (replica.getState(context.getNanoTime())) {
@@ -164,7 +176,8 @@ public final class MirrorSync implements Replica.Observer, Subscriber, StreamedO
     return new Subscribe(
         engine.getRevision(),
         engine.getWriterView().getHistoryHash(),
-        connection.isLoopback() ? Subscribe.Mode.REPLICA : Subscribe.Mode.COMPRESSED_REPLICA);
+        connection.isLoopback() ? Subscribe.Mode.REPLICA : Subscribe.Mode.COMPRESSED_REPLICA,
+        getScope());
   }
 
   @Override
@@ -173,24 +186,27 @@ public final class MirrorSync implements Replica.Observer, Subscriber, StreamedO
   }
 
   @Override
-  public void onBatches(List<ChangeBatch> batches) {
+  public void onBatches(List<ChangeBatch> received) {
     if (!canModifyEngine()) {
       return;
     }
     try {
       tracer.beginApply(context.getNanoTime());
       state.intactEngine = null;
-      replica.applyBatches(batches);
+      List<ChangeBatch> batches = replica.applyBatches(received);
       state.intactEngine = replica.getEngine();
       loader.cacheBatches(batches);
-      batches.forEach(streamedOutcomes::onBatchApplied);
+      for (ChangeBatch batch : batches) {
+        state.streamBytes.addAndGet(batch.getBytes().length);
+        streamedOutcomes.onBatchApplied(batch);
+      }
       progressReporter.onBatchesApplied(batches);
     } catch (RuntimeException | Error e) {
       RuntimeThreadGroup.recordFailure(e);
       if (state.intactEngine == null) {
         discardCopy();
       }
-      LOGGER.error("Cannot apply {}", batches, e);
+      LOGGER.error("Cannot apply {}", received, e);
     } finally {
       tracer.endApply();
     }
@@ -208,7 +224,27 @@ public final class MirrorSync implements Replica.Observer, Subscriber, StreamedO
   @Override
   public void onAccessDenied(RpcException cause) {
     waiters.setSyncProblem(String.valueOf(cause.getMessage()));
-    waiters.failFreshnessWaiters(() -> Failures.fromRpc(cause));
+    waiters.failFreshnessWaiters(Long.MAX_VALUE, () -> Failures.fromRpc(cause));
+  }
+
+  @Override
+  public void onProbeFailed(long sequence, RpcException cause) {
+    if (cause.getCode() == ErrorCode.KEYSPACE_NOT_FOUND) {
+      onKeyspaceMissing(sequence, cause);
+    } else if (cause.getCode() == ErrorCode.NOT_READY && !getScope().isAll()) {
+      waiters.setSyncProblem(String.valueOf(cause.getMessage()));
+    }
+  }
+
+  /** Only a probe can show this, because the node answers it after a quorum read. */
+  private void onKeyspaceMissing(long sequence, RpcException cause) {
+    if (!isScopeRefused && replica.hasServed()) {
+      LOGGER.warn("The mirror stops following the store: {}", cause.getMessage());
+    }
+    isScopeRefused = true;
+    subscription.disconnect();
+    waiters.setSyncProblem(String.valueOf(cause.getMessage()));
+    waiters.failFreshnessWaiters(sequence, () -> Failures.fromRpc(cause));
   }
 
   @Override
@@ -259,11 +295,13 @@ public final class MirrorSync implements Replica.Observer, Subscriber, StreamedO
         replica.getState(context.getNanoTime()).name(),
         loader.getLoadedBytes(),
         loader.getTotalBytes(),
-        Long.hashCode(subscription.getSeed()));
+        Long.hashCode(subscription.getSeed()),
+        getScope());
   }
 
   @Override
   public void onProbeAnswered(RpcConnection connection, AnsweredProbe probe) {
+    isScopeRefused = false;
     if (!context.isClosed()) {
       replica.addProbe(probe);
     }
@@ -330,6 +368,7 @@ public final class MirrorSync implements Replica.Observer, Subscriber, StreamedO
         subscription.disconnect();
       }
     } else if (previousStep.isDone()
+        && !isScopeRefused
         && cluster.isDiscoveryComplete()
         && context.hasPassed(nextLoadNanos)) {
       CompletableFuture<Engine> load = loader.loadEngine(clusterId);

@@ -10,6 +10,7 @@ import io.revmirror.client.internal.replica.AnsweredProbe;
 import io.revmirror.protocol.read.Probe;
 import io.revmirror.protocol.read.ProbeReply;
 import io.revmirror.protocol.rpc.RpcConnection;
+import io.revmirror.protocol.rpc.RpcException;
 import java.util.List;
 import java.util.function.LongPredicate;
 
@@ -95,10 +96,14 @@ final class Prober {
     LongPredicate readCheck = cluster.createReadCheck(connection);
     Futures.addCallback(
         connection.call(probe, ProbeReply.class, PROBE_TIMEOUT_NANOS),
-        (reply, _) -> {
+        (reply, failure) -> {
           if (reply != null && readCheck.test(reply.revision())) {
             onAnswered(
                 connection, new AnsweredProbe(sequence, sentNanos, probe.appliedRevision(), reply));
+          } else if (failure instanceof RpcException refusal
+              && sequence > lastAnsweredSequence
+              && cluster.isCurrent(connection)) {
+            subscriber.onProbeFailed(sequence, refusal);
           }
         });
   }

@@ -1,5 +1,6 @@
 package io.revmirror.client.internal.sync;
 
+import io.revmirror.client.internal.read.ScopeCheck;
 import io.revmirror.client.internal.trace.TraceListener;
 import io.revmirror.engine.Engine;
 import java.util.List;
@@ -11,11 +12,13 @@ import org.jspecify.annotations.Nullable;
 /** The part of a mirror that outlives a restart of its event loop. */
 public final class RetainedState {
   final LoadOptions options;
+  final ScopeCheck scopeCheck;
   final List<BatchSubscriber> subscribers = new CopyOnWriteArrayList<>();
   final List<TraceListener> traceListeners = new CopyOnWriteArrayList<>();
   final AtomicLong reloadCount = new AtomicLong();
   final AtomicLong digestMismatchCount = new AtomicLong();
   final AtomicLong finishedDownloadBytes = new AtomicLong();
+  final AtomicLong streamBytes = new AtomicLong();
 
   // The rest belongs to the current loop.
   @Nullable UUID loadedClusterId;
@@ -25,6 +28,11 @@ public final class RetainedState {
 
   public RetainedState(LoadOptions options) {
     this.options = options;
+    scopeCheck = new ScopeCheck(options.scope());
+  }
+
+  public ScopeCheck getScopeCheck() {
+    return scopeCheck;
   }
 
   /** Returns a thread-safe, modifiable list. */

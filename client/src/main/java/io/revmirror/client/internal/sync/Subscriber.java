@@ -2,6 +2,7 @@ package io.revmirror.client.internal.sync;
 
 import io.revmirror.client.internal.replica.AnsweredProbe;
 import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.model.Scope;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.read.Probe;
 import io.revmirror.protocol.rpc.RpcConnection;
@@ -28,6 +29,9 @@ interface Subscriber {
 
   State getState();
 
+  /** Returns the keys whose changes it receives. */
+  Scope getScope();
+
   /** Returns the revision after which the next batch is due. */
   long getRevision();
 
@@ -50,6 +54,9 @@ interface Subscriber {
 
   /** Receives the first answer to a probe, unless a later probe has been answered. */
   void onProbeAnswered(RpcConnection connection, AnsweredProbe probe);
+
+  /** The probe of {@code sequence} has failed, and no later one has been answered. */
+  void onProbeFailed(long sequence, RpcException cause);
 
   /** No reachable node can continue after {@link #getRevision}. */
   void onHistoryUnavailable(RpcException cause);

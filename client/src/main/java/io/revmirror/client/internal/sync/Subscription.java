@@ -168,7 +168,10 @@ final class Subscription implements RpcListener {
     }
     RpcConnection connection = alternative.get().getConnection();
     return connection
-        .call(new FetchRequest(subscriber.getRevision()), FetchReply.class, FETCH_TIMEOUT_NANOS)
+        .call(
+            new FetchRequest(subscriber.getRevision(), subscriber.getScope()),
+            FetchReply.class,
+            FETCH_TIMEOUT_NANOS)
         .thenApply(
             reply -> {
               burst.flushBatches();

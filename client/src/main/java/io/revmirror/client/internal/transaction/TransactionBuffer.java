@@ -3,6 +3,7 @@ package io.revmirror.client.internal.transaction;
 import io.revmirror.client.internal.codec.Utf8Codec;
 import io.revmirror.client.internal.commit.CommitPayload;
 import io.revmirror.client.internal.read.RowSource;
+import io.revmirror.client.internal.read.ScopeCheck;
 import io.revmirror.client.internal.read.SourceView;
 import io.revmirror.engine.IndexEntryVisitor;
 import io.revmirror.engine.model.IndexCatalog;
@@ -70,6 +71,11 @@ public final class TransactionBuffer implements SourceView {
   @Override
   public UUID getClusterId() {
     return getBase().getClusterId();
+  }
+
+  @Override
+  public ScopeCheck getScopeCheck() {
+    return getBase().getScopeCheck();
   }
 
   @Override

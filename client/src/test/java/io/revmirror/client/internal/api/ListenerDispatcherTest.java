@@ -7,6 +7,7 @@ import io.revmirror.client.ChangeListener;
 import io.revmirror.client.CommitEvent;
 import io.revmirror.client.RejectedException;
 import io.revmirror.client.Table;
+import io.revmirror.client.internal.read.ScopeCheck;
 import io.revmirror.engine.batch.ChangeBatchBuilder;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.TransactionId;
@@ -21,7 +22,8 @@ class ListenerDispatcherTest implements ChangeListener {
   private final List<String> events = new ArrayList<>();
   private final Queue<Runnable> tasks = new ArrayDeque<>();
 
-  private final ListenerDispatcher dispatcher = new ListenerDispatcher(this, tasks::add);
+  private final ListenerDispatcher dispatcher =
+      new ListenerDispatcher(this, tasks::add, ScopeCheck.UNRESTRICTED);
   private Consumer<CommitEvent> commitAction = _ -> {};
   private int failingReloadCount;
   private long lastRevision;

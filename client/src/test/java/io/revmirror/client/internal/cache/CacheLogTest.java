@@ -16,7 +16,7 @@ class CacheLogTest {
   @Test
   void nextSegmentCreatesAndLocksADeletedDirectory(@TempDir Path parent) throws IOException {
     Path directory = parent.resolve("cache");
-    try (CacheLog log = new CacheLog(disk, directory)) {
+    try (CacheLog log = new CacheLog(disk, directory, new byte[0])) {
       log.startSegment(1);
       for (String name : disk.listNames(directory)) {
         disk.delete(directory.resolve(name));

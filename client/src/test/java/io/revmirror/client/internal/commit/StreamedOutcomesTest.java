@@ -3,6 +3,7 @@ package io.revmirror.client.internal.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.engine.batch.ChangeBatchBuilder;
+import io.revmirror.engine.model.Scope;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.commit.Write;
@@ -75,6 +76,18 @@ class StreamedOutcomesTest {
     assertThat(outcomes.getDemand()).isEqualTo(new StreamDemand(0, 7));
   }
 
+  @Test
+  void partialStreamIsExpectedToCarryOnlyCommitsInsideItsScope() {
+    stream.scope = Scope.of(List.of(KEY));
+    List<Write> mixedWrites = List.of(PUT.getFirst(), new Write.Delete(new byte[] {9}));
+
+    assertThat(outcomes.tryExpectCommit(FIRST_ID, mixedWrites, this::recordCommit)).isFalse();
+    assertThat(outcomes.tryExpectCommit(SECOND_ID, PUT, this::recordCommit)).isTrue();
+    outcomes.addDemand(new StreamDemand(20, 7));
+
+    assertThat(stream.demands).containsExactly(new StreamDemand(0, 7), new StreamDemand(20, 7));
+  }
+
   private void recordCommit(Committed committed) {
     assertThat(committed.deletedCount()).isEqualTo(1);
     revisions.add(committed.revision());
@@ -92,6 +105,12 @@ class StreamedOutcomesTest {
     final List<StreamDemand> demands = new ArrayList<>();
     final List<CompletableFuture<Boolean>> arrivals = new ArrayList<>();
     boolean isServing = true;
+    Scope scope = Scope.ALL;
+
+    @Override
+    public Scope getScope() {
+      return scope;
+    }
 
     @Override
     public boolean isServing() {

@@ -3,6 +3,7 @@ package io.revmirror.client.internal.sync;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.client.internal.ScriptedCluster;
+import io.revmirror.engine.model.Scope;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +21,8 @@ class BlockedFeedTest {
     List<Long> revisions = new ArrayList<>();
     StreamFeed feed =
         new StreamFeed(listenerTasks::add, batch -> revisions.add(batch.getRevision()));
-    FeedSubscriber subscriber = new FeedSubscriber(cluster.context, cluster.connections, null);
+    FeedSubscriber subscriber =
+        new FeedSubscriber(cluster.context, cluster.connections, Scope.ALL, null);
     cluster.startClient();
     subscriber.startFeed(feed, 1, OptionalLong.empty(), false);
     cluster.commitRow();

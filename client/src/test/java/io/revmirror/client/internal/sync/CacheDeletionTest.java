@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.client.internal.ScriptedCluster;
 import io.revmirror.engine.disk.Disk;
+import io.revmirror.engine.model.Scope;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
@@ -23,7 +24,7 @@ class CacheDeletionTest {
         new MirrorSync(
             cluster.context,
             cluster.connections,
-            new RetainedState(new LoadOptions(CACHE_DIRECTORY, null)));
+            new RetainedState(new LoadOptions(Scope.ALL, CACHE_DIRECTORY, null)));
     cluster.commitRow();
     cluster.startClient();
     assertCacheIsComplete();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.revmirror.client.internal.ScriptedCluster;
+import io.revmirror.engine.model.Scope;
 import io.revmirror.testkit.SimulatedProcess;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
@@ -23,7 +24,7 @@ class CacheLockTest {
         new MirrorSync(
             cluster.context,
             cluster.connections,
-            new RetainedState(new LoadOptions(CACHE_DIRECTORY, null)));
+            new RetainedState(new LoadOptions(Scope.ALL, CACHE_DIRECTORY, null)));
     cluster.commitRow();
     cluster.startClient();
     assertThatIOException().isThrownBy(() -> process.getDisk().acquireLock(LOCK_PATH));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.revmirror.client.MirrorState;
 import io.revmirror.client.internal.ScriptedCluster;
 import io.revmirror.client.internal.ScriptedNode;
+import io.revmirror.engine.model.Scope;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.cluster.Hello;
@@ -24,7 +25,9 @@ class MirrorIsolationTest {
   @AutoClose private final ScriptedCluster cluster = new ScriptedCluster(3);
   private final MirrorSync sync =
       new MirrorSync(
-          cluster.context, cluster.connections, new RetainedState(new LoadOptions(null, null)));
+          cluster.context,
+          cluster.connections,
+          new RetainedState(new LoadOptions(Scope.ALL, null, null)));
 
   @BeforeEach
   void startMirror() {

@@ -12,6 +12,7 @@ import io.revmirror.client.internal.ScriptedNode;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.model.IndexCatalog;
+import io.revmirror.engine.model.Scope;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
@@ -33,7 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class MirrorSyncTest implements BatchSubscriber {
   @AutoClose private final ScriptedCluster cluster = new ScriptedCluster(3);
-  private final RetainedState state = new RetainedState(new LoadOptions(null, null));
+  private final RetainedState state = new RetainedState(new LoadOptions(Scope.ALL, null, null));
   private final MirrorSync sync = new MirrorSync(cluster.context, cluster.connections, state);
   private final List<String> events = new ArrayList<>();
 

@@ -8,6 +8,7 @@ import io.revmirror.client.internal.replica.AnsweredProbe;
 import io.revmirror.client.internal.replica.Replica;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.model.Scope;
 import io.revmirror.engine.store.OffHeapEngine;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
@@ -29,7 +30,7 @@ class SubscriptionTest implements Subscriber {
 
   /** A replica that gets no probes never calls its observer. */
   @AutoClose("closeEngine")
-  private final Replica replica = new Replica(cluster.context, null);
+  private final Replica replica = new Replica(cluster.context, null, /* isPartial= */ false);
 
   private final Subscription subscription =
       new Subscription(cluster.context, cluster.connections, this);
@@ -129,6 +130,14 @@ class SubscriptionTest implements Subscriber {
   public State getState() {
     return replica.getEngine() == null ? State.IDLE : State.CATCHING_UP;
   }
+
+  @Override
+  public Scope getScope() {
+    return Scope.ALL;
+  }
+
+  @Override
+  public void onProbeFailed(long sequence, RpcException cause) {}
 
   @Override
   public long getRevision() {
