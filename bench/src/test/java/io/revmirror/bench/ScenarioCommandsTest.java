@@ -39,6 +39,18 @@ class ScenarioCommandsTest {
   }
 
   @Test
+  void fleetChecksTheAnswersOfPartialMirrors() throws IOException {
+    JsonNode result =
+        runScenario(
+            "fleet --rate 50 --seconds 2 --partial-mirrors 3 --partial-keyspaces 2 --partial-read-rate 200 --partial-rate 10");
+
+    assertThat(result.get("partial_mirrors").asInt()).isEqualTo(3);
+    assertThat(result.get("partial_reads_per_second").asDouble()).isPositive();
+    assertThat(result.get("partial_out_of_scope_reads").asInt()).isPositive();
+    assertThat(result.get("partial_committed_per_second").asDouble()).isPositive();
+  }
+
+  @Test
   void barrierTimesSuccessfulBarriers() throws IOException {
     JsonNode result = runScenario("barrier --rate 50 --seconds 3 --suspend-mirror");
 

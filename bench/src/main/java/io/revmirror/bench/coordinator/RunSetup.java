@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import io.revmirror.bench.check.HistoryChecker;
 import io.revmirror.bench.data.DataProfile;
 import io.revmirror.bench.data.Dataset;
+import io.revmirror.bench.data.Keyspace;
 import io.revmirror.bench.driver.TargetCluster;
 import io.revmirror.bench.driver.TargetWriter;
 import io.revmirror.bench.driver.etcd.EtcdCluster;
 import io.revmirror.bench.driver.revmirror.RevmirrorCluster;
 import io.revmirror.bench.driver.revmirror.RevmirrorSystem;
+import io.revmirror.bench.driver.revmirror.RevmirrorWriter;
 import io.revmirror.bench.echo.EchoServer;
 import io.revmirror.bench.network.EmulatedNetwork;
 import io.revmirror.bench.report.Latencies;
@@ -61,6 +63,10 @@ final class RunSetup {
             options.target.createSystem().openWriter(endpoints, options.workerOptions.getTls()));
     WorkerPool workers = resources.addResource(new WorkerPool(options, countWorkers()));
 
+    if (options.partialMirrors.mirrorCount > 0) {
+      Progress.printLine("creating " + Keyspace.COUNT + " keyspaces");
+      ((RevmirrorWriter) writer).createKeyspaces(Keyspace.listKeyspaces(dataset));
+    }
     long loadStartNanos = System.nanoTime();
     HistoryChecker checker = new DatasetLoader(dataset, writer).prepareStore();
     checker.setUndoneInsertsAllowed(options.target == TargetName.ETCD);
@@ -125,6 +131,7 @@ final class RunSetup {
   private Map<WorkerRole, Integer> countWorkers() {
     Map<WorkerRole, Integer> counts =
         new EnumMap<>(Map.of(WorkerRole.DIRECT_WRITER, 1, WorkerRole.MIRROR, options.mirrorCount));
+    counts.put(WorkerRole.PARTIAL_PROCESS, options.partialMirrors.getProcessCount());
     scenario
         .getAdditionalWorkerCounts()
         .forEach((role, count) -> counts.merge(role, count, Integer::sum));

@@ -77,6 +77,8 @@ public final class ScenarioOptions {
       description = "The server for a local cluster of --target etcd; version 3.5 or later.")
   Path etcdBinary = Path.of("/usr/bin/etcd");
 
+  @Mixin PartialMirrorOptions partialMirrors = new PartialMirrorOptions();
+
   @Mixin WorkerOptions workerOptions = new WorkerOptions();
 
   public boolean hasLocalCluster() {
@@ -124,6 +126,10 @@ public final class ScenarioOptions {
     requireAtLeast("--read-rate", readRate, 0);
     requireAtLeast("--seconds", measuredSeconds, 1);
     requireAtLeast("--warm-up-seconds", getWarmUpSeconds(), 0);
+    partialMirrors.validateRanges();
+    if (partialMirrors.mirrorCount > 0 && target != TargetName.REVMIRROR) {
+      throw new IllegalArgumentException("--partial-mirrors does not run on --target " + target);
+    }
     if (endpoints == null && workerOptions.getTls() != null) {
       throw new IllegalArgumentException(
           "--tls-dir needs --endpoints, because the local cluster runs without TLS");

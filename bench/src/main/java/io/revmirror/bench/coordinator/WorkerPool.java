@@ -7,6 +7,7 @@ import io.revmirror.bench.report.Progress;
 import io.revmirror.bench.system.SocketServer;
 import io.revmirror.bench.system.Tasks;
 import io.revmirror.bench.system.Timing;
+import io.revmirror.bench.worker.PartialMirrorSettings;
 import io.revmirror.bench.worker.TargetName;
 import io.revmirror.bench.worker.WorkerMessage;
 import io.revmirror.bench.worker.WorkerProcesses;
@@ -46,6 +47,7 @@ final class WorkerPool implements AutoCloseable {
   }
 
   private final Map<WorkerRole, Integer> workerCounts;
+  private final PartialMirrorSettings partialMirrors;
   private final int totalCount;
   private final ServerSocket listener;
   private final WorkerProcesses localProcesses;
@@ -55,6 +57,7 @@ final class WorkerPool implements AutoCloseable {
   /** Listens and starts the local workers; {@code workerCounts} must iterate in role order. */
   WorkerPool(ScenarioOptions options, Map<WorkerRole, Integer> workerCounts) throws IOException {
     this.workerCounts = workerCounts;
+    partialMirrors = options.partialMirrors.createSettings();
     totalCount = workerCounts.values().stream().mapToInt(Integer::intValue).sum();
     listener = SocketServer.openListener(options.getListenEndpoint());
     InetAddress localHost =
@@ -100,7 +103,8 @@ final class WorkerPool implements AutoCloseable {
                     getEndpoints.apply(role, roleIndex),
                     getEchoEndpoints.apply(links.get(setups.size())),
                     dataset.getSeed(),
-                    dataset.getRecordCount()));
+                    dataset.getRecordCount(),
+                    partialMirrors));
           }
         });
     Progress.printLine("starting the mirrors");

@@ -34,7 +34,9 @@ public final class FleetReport {
         (double) result.getValues(WorkerRole.MIRROR, ReadLoad.ANSWERED_COUNT).sum()
             / result.phase().getMeasuredSeconds());
     report.putValue(
-        "refused_reads", result.getValues(WorkerRole.MIRROR, ReadLoad.REFUSED_COUNTS).sum());
+        "refused_reads",
+        result.getValues(WorkerRole.MIRROR, ReadLoad.REFUSED_COUNTS).sum()
+            + PartialReport.countRefusedReads(result));
     addReadLatencies(
         report, "point_read", result.getValues(WorkerRole.MIRROR, ReadLoad.POINT_READ_NANOS));
     addReadLatencies(report, "lookup", result.getValues(WorkerRole.MIRROR, ReadLoad.LOOKUP_NANOS));
@@ -47,6 +49,7 @@ public final class FleetReport {
     startDelays.addToReport(report, "start_delay_");
     EchoLoad.collectLatencies(result).addToReport(report, "echo_");
     TraceSamples.addToReport(report, result);
+    PartialReport.addToReport(report, result);
     result.addToReport(report);
     report.putNumber("p99_floors", report.getNumber("p99_ms") / report.getNumber("floor_ms"));
     return report;

@@ -38,6 +38,10 @@ public record FleetWorkload(int transactionRate, int readRate, Burst burst) impl
         DirectWriteLoad writes = new DirectWriteLoad(worker, recorder, transactionRate, burst);
         yield List.of(writes::submitWrites, writes::submitRacingWrites);
       }
+      case PARTIAL_PROCESS -> {
+        PartialLoad load = new PartialLoad(worker, recorder);
+        yield List.of(load::issueReads, load::submitTransactions, load::recordStatistics);
+      }
       case PASSIVE_MIRROR, PAUSED_MIRROR, HEAVY_CLIENT, COLD_MIRROR -> List.of();
     };
   }

@@ -35,7 +35,7 @@ public record ReloadWorkload(int readRate, boolean usesCache, @Nullable Integer 
       case COLD_MIRROR -> List.of(() -> restartMirror(worker, recorder));
       case PAUSED_MIRROR ->
           List.of(() -> issueReads(worker, recorder, getStatistics(worker).snapshotBytes()));
-      case DIRECT_WRITER, HEAVY_CLIENT, MIRROR, PASSIVE_MIRROR -> List.of();
+      case DIRECT_WRITER, HEAVY_CLIENT, MIRROR, PASSIVE_MIRROR, PARTIAL_PROCESS -> List.of();
     };
   }
 

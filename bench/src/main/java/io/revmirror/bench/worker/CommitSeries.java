@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
@@ -18,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Submits transactions of one kind without waiting for them, and records each. Thread-safe. */
@@ -63,6 +65,17 @@ public final class CommitSeries {
   /** Like {@link #submitAt(long, Consumer)}, and calls {@code onFinished} at any outcome. */
   public void submitAt(long offsetNanos, Consumer<RecordingTransaction> body, Runnable onFinished)
       throws InterruptedException {
+    submitAt(
+        offsetNanos, attempt -> worker.getClient().commitTransaction(attempt), body, onFinished);
+  }
+
+  /** Like {@link #submitAt(long, Consumer, Runnable)}, through another client than the worker's. */
+  public void submitAt(
+      long offsetNanos,
+      Function<Consumer<TargetTransaction>, CompletableFuture<Long>> committer,
+      Consumer<RecordingTransaction> body,
+      Runnable onFinished)
+      throws InterruptedException {
     phase.sleepUntil(offsetNanos);
     if (!inFlightPermits.tryAcquire()) {
       addFailure(offsetNanos, 0, "GENERATOR_BACKLOG");
@@ -72,11 +85,7 @@ public final class CommitSeries {
     Submission submission = new Submission(offsetNanos, body, onFinished);
     long initialCpuNanos = CpuMeter.getThreadCpuNanos();
     long delayNanos = phase.getElapsedNanos() - offsetNanos;
-    var _ =
-        worker
-            .getClient()
-            .commitTransaction(submission::runAttempt)
-            .whenComplete(submission::recordOutcome);
+    var _ = committer.apply(submission::runAttempt).whenComplete(submission::recordOutcome);
     recorder.getCpuMeter().addCommitCallSince(initialCpuNanos);
     addStartDelay(offsetNanos, delayNanos);
   }

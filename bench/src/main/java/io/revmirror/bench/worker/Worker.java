@@ -14,6 +14,7 @@ import io.revmirror.client.MirrorBuilder;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.security.TlsConfig;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -28,9 +29,11 @@ public final class Worker {
   private final @Nullable TlsConfig tls;
   private final Dataset dataset;
   private final EchoClient echoClient;
+  private final List<PartialMirror> partialMirrors;
   private volatile @Nullable TargetClient client;
 
-  Worker(WorkerMessage.Setup setup, String localHost, @Nullable TlsConfig tls) {
+  Worker(WorkerMessage.Setup setup, String localHost, @Nullable TlsConfig tls)
+      throws InterruptedException {
     this.localHost = localHost;
     this.setup = setup;
     this.tls = tls;
@@ -42,8 +45,12 @@ public final class Worker {
           case DIRECT_WRITER -> system.openWriter(setup.endpoints(), tls);
           case MIRROR, PASSIVE_MIRROR, PAUSED_MIRROR, HEAVY_CLIENT ->
               system.openMirror(setup.endpoints(), tls);
-          case COLD_MIRROR -> null;
+          case COLD_MIRROR, PARTIAL_PROCESS -> null;
         };
+    partialMirrors =
+        setup.role() == WorkerRole.PARTIAL_PROCESS
+            ? PartialMirror.openMirrors(setup, dataset, tls)
+            : List.of();
   }
 
   public WorkerMessage.Setup getSetup() {
@@ -75,6 +82,10 @@ public final class Worker {
     return (TargetMirror) getClient();
   }
 
+  public List<PartialMirror> getPartialMirrors() {
+    return partialMirrors;
+  }
+
   /** Returns a builder with this worker's endpoints and certificates, for {@link #setMirror}. */
   public MirrorBuilder createMirrorBuilder() {
     return RevmirrorSystem.createMirrorBuilder(setup.endpoints(), tls);
@@ -99,13 +110,13 @@ public final class Worker {
   }
 
   long getReloadCount() {
-    return client instanceof TargetMirror mirror ? mirror.getReloadCount() : 0;
+    return listMirrors().stream().mapToLong(TargetMirror::getReloadCount).sum();
   }
 
   /** Repeats a fresh read until it is answered, and checks that it has {@code storeRevision}. */
   void checkFreshRead(long storeRevision, Violations violations) throws Exception {
-    if (client instanceof TargetMirror) {
-      long revision = waitForFreshRevision();
+    for (TargetMirror mirror : listMirrors()) {
+      long revision = waitForFreshRevision(mirror);
       if (revision < storeRevision) {
         violations.addViolation(
             "a fresh read has revision %d, but the store had %d"
@@ -116,12 +127,22 @@ public final class Worker {
 
   /** Repeats a fresh read until the mirror answers it, and returns its revision. */
   public long waitForFreshRevision() throws Exception {
+    return waitForFreshRevision(getMirror());
+  }
+
+  private List<? extends TargetMirror> listMirrors() {
+    return client instanceof TargetMirror mirror
+        ? List.of(mirror)
+        : partialMirrors.stream().map(PartialMirror::mirror).toList();
+  }
+
+  private static long waitForFreshRevision(TargetMirror mirror) throws Exception {
     AtomicLong revision = new AtomicLong();
     Timing.waitUntil(
         "a fresh read",
         CATCH_UP_TIMEOUT,
         () -> {
-          revision.set(getMirror().readFreshRevision());
+          revision.set(mirror.readFreshRevision());
           return revision.get() != TargetMirror.REFUSED;
         });
     return revision.get();

@@ -43,7 +43,8 @@ public sealed interface WorkerMessage
       String endpoints,
       String echoEndpoints,
       long seed,
-      int recordCount)
+      int recordCount,
+      PartialMirrorSettings partialMirrors)
       implements WorkerMessage {}
 
   /** Carries the sender's {@link System#nanoTime}; answered by the same message type. */

@@ -13,5 +13,7 @@ public enum WorkerRole {
   /** A mirror that only follows the stream, which shows the cost of following. */
   PASSIVE_MIRROR,
   /** A process without a client, until a workload opens a mirror in it. */
-  COLD_MIRROR
+  COLD_MIRROR,
+  /** A process with many partial mirrors. */
+  PARTIAL_PROCESS
 }

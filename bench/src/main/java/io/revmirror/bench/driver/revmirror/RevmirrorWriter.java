@@ -2,6 +2,7 @@ package io.revmirror.bench.driver.revmirror;
 
 import static java.util.Objects.requireNonNull;
 
+import io.revmirror.bench.data.Keyspace;
 import io.revmirror.bench.data.RecordType;
 import io.revmirror.bench.driver.TargetWriter;
 import io.revmirror.client.StoreClient;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class RevmirrorWriter extends RevmirrorClient<StoreClient> implements TargetWriter {
   private static final Duration INDEX_TIMEOUT = Duration.ofMinutes(1);
 
+  private static final Duration KEYSPACE_TIMEOUT = Duration.ofMinutes(10);
   private static final Duration LEADER_TIMEOUT = Duration.ofMinutes(2);
 
   private final List<Endpoint> endpoints;
@@ -44,6 +46,11 @@ public final class RevmirrorWriter extends RevmirrorClient<StoreClient> implemen
   @Override
   public long readStoreRevision() {
     return getClient().readFresh(View::getRevision).revision();
+  }
+
+  public void createKeyspaces(List<Keyspace> keyspaces) {
+    keyspaces.forEach(keyspace -> getClient().createKeyspace(keyspace.prefix()));
+    keyspaces.forEach(keyspace -> getClient().waitForKeyspace(keyspace.prefix(), KEYSPACE_TIMEOUT));
   }
 
   @Override
