@@ -76,6 +76,7 @@ final class FaultRun {
       fleet.checkHistory(verdict);
       fleet.getPermanentFields().forEach(fleet.getInspector()::dropIndex);
       fleet.getInspector().dropIndex(Items.COLOR);
+      fleet.getKeyspaces().forEach(fleet.getInspector()::dropKeyspace);
     }
   }
 }

@@ -14,6 +14,12 @@ final class LoadOptions {
   int mirrorCount = 4;
 
   @Option(
+      names = "--partial-mirrors",
+      description =
+          "Number of further mirrors that hold only some keyspaces. Each adds 5%% to --rate.")
+  int partialMirrorCount = 2;
+
+  @Option(
       names = "--etcd-writers",
       description = "Number of jetcd processes. Each adds 5%% to --rate.")
   int etcdWriterCount = 1;
@@ -53,6 +59,7 @@ final class LoadOptions {
   LoadSettings createSettings(boolean hasEtcdEndpoints) {
     return new LoadSettings(
         mirrorCount,
+        partialMirrorCount,
         hasEtcdEndpoints ? etcdWriterCount : 0,
         transactionsPerSecond,
         new KeySpace(keySpaceScale, uniqueGroupPercent),

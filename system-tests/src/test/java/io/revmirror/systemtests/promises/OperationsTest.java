@@ -25,7 +25,7 @@ final class OperationsTest {
   void promisesHoldDuringReplacementAndBackup(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
     RunSettings settings = new RunSettings(directory, SEED, null, true);
-    LoadSettings load = new LoadSettings(1, 1, 200, new KeySpace(1, 30), false);
+    LoadSettings load = new LoadSettings(1, 1, 1, 200, new KeySpace(1, 30), false);
     Verdict verdict = new Verdict();
     try (ProxiedCluster cluster = new ProxiedCluster(settings);
         Fleet fleet = new Fleet(settings, load, cluster.getAddress())) {

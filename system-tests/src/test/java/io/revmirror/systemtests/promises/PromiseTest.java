@@ -49,7 +49,9 @@ final class PromiseTest {
     cluster = new ProxiedCluster(settings);
     fleet =
         new Fleet(
-            settings, new LoadSettings(2, 1, 300, new KeySpace(1, 0), false), cluster.getAddress());
+            settings,
+            new LoadSettings(2, 1, 1, 300, new KeySpace(1, 0), false),
+            cluster.getAddress());
     cluster.startNodes();
     fleet.startWorkers();
     injector = new FaultInjector(cluster, fleet);
@@ -157,6 +159,15 @@ final class PromiseTest {
   void p11TransactionsOfIsolatedClientAreCurrent() throws Exception {
     injector.injectFault(FaultType.ISOLATE_CLIENT, SEED);
     assertPromiseHeld(Promise.P11_CURRENT_TRANSACTIONS, "reads: TRANSACTION");
+  }
+
+  @Test
+  void p13PartialMirrorRefusesOtherKeysAcrossReloadAndRestart() throws Exception {
+    injector.injectFault(FaultType.COMPACT_BEHIND_MIRRORS, SEED);
+    WorkerProcess partialMirror = fleet.getWorkers().getLast();
+    partialMirror.getProcess().kill();
+    partialMirror.start();
+    assertPromiseHeld(Promise.P13_SCOPE, "queries out of scope");
   }
 
   @Test

@@ -107,6 +107,8 @@ final class Simulation {
     waitUntil(
         "every member is ready",
         () -> cluster.getMembers().stream().allMatch(SimulatedNode::isReady));
+    workload.startKeyspaceCreation();
+    waitUntil("every keyspace exists", workload::isIdle);
     workload.startFinalReads();
     operator.verifyReplicas();
     waitUntil("every replica has been read", () -> workload.isIdle() && operator.isIdle());

@@ -18,6 +18,7 @@ public final class History {
   private final Map<String, RowState> finalRows = new HashMap<>();
 
   private final Map<String, Long> tailRevisionsByKey = new HashMap<>();
+  private final Map<String, List<String>> keyspacesByProcess = new HashMap<>();
 
   public History(List<Event> events) {
     eventsByClass =
@@ -26,6 +27,9 @@ public final class History {
                 Collectors.groupingBy(Event::getClass, LinkedHashMap::new, Collectors.toList()));
     for (Event.FinalRows part : getEvents(Event.FinalRows.class)) {
       part.rows().forEach(row -> finalRows.put(row.key(), row));
+    }
+    for (Event.Scope scope : getEvents(Event.Scope.class)) {
+      keyspacesByProcess.put(scope.process(), scope.keyspaces());
     }
     for (Event.Recovery recovery : getEvents(Event.Recovery.class)) {
       recovery.firstRevisionsByKey().forEach(tailRevisionsByKey::putIfAbsent);
@@ -66,6 +70,11 @@ public final class History {
         .flatMap(entry -> entry.getValue().stream())
         .map(type::cast)
         .toList();
+  }
+
+  /** Returns the key prefixes that {@code process} can read, which for most is the empty one. */
+  List<String> getKeyspaces(String process) {
+    return keyspacesByProcess.getOrDefault(process, List.of(""));
   }
 
   Map<String, RowState> getFinalRows() {

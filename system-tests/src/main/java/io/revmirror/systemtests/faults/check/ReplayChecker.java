@@ -1,5 +1,7 @@
 package io.revmirror.systemtests.faults.check;
 
+import static java.util.Objects.requireNonNull;
+
 import io.revmirror.systemtests.faults.history.Checksums;
 import io.revmirror.systemtests.faults.history.CountGuard;
 import io.revmirror.systemtests.faults.history.Event;
@@ -11,8 +13,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
@@ -32,7 +36,9 @@ final class ReplayChecker {
   private final Verdict verdict;
   private final Deque<ViewResult> pendingViews;
   private final ReferenceStore store;
-  private final NavigableMap<Long, Long> commitChecksums = new TreeMap<>();
+
+  /** For the keyspaces of each listener, the checksums of the commits that change them. */
+  private final Map<List<String>, NavigableMap<Long, Long>> commitChecksums = new HashMap<>();
 
   ReplayChecker(History history, Verdict verdict) {
     this.history = history;
@@ -42,6 +48,9 @@ final class ReplayChecker {
             .sorted(Comparator.comparingLong(ViewResult::revision))
             .collect(Collectors.toCollection(ArrayDeque::new));
     store = new ReferenceStore(Set.of("", Items.OWNER, Items.COLOR, Items.SERIAL));
+    for (Event.Notifications received : history.getEvents(Event.Notifications.class)) {
+      commitChecksums.putIfAbsent(history.getKeyspaces(received.process()), new TreeMap<>());
+    }
   }
 
   void replayCommits() {
@@ -120,7 +129,22 @@ final class ReplayChecker {
       }
     }
     changes.stream().filter(row -> row.version() > 0).forEach(this::checkUniqueSerial);
-    commitChecksums.put(revision, Checksums.hashCommit(changes));
+    recordChanges(revision, changes);
+  }
+
+  private void recordChanges(long revision, List<RowState> changes) {
+    commitChecksums.forEach(
+        (keyspaces, checksums) -> {
+          List<RowState> visibleChanges =
+              changes.stream().filter(row -> containsKey(keyspaces, row.key())).toList();
+          if (!visibleChanges.isEmpty()) {
+            checksums.put(revision, Checksums.hashCommit(visibleChanges));
+          }
+        });
+  }
+
+  private static boolean containsKey(List<String> keyspaces, String key) {
+    return keyspaces.stream().anyMatch(key::startsWith);
   }
 
   /**
@@ -159,7 +183,7 @@ final class ReplayChecker {
                       .flatMap(key -> Stream.ofNullable(store.getRows().get(key)))
                       .map(row -> store.renumberRow(row, recovery, revision))
                       .toList();
-              commitChecksums.put(revision, Checksums.hashCommit(changes));
+              recordChanges(revision, changes);
             });
   }
 
@@ -198,6 +222,10 @@ final class ReplayChecker {
     while (!pendingViews.isEmpty() && pendingViews.getFirst().revision() < revision) {
       ViewResult view = pendingViews.removeFirst();
       for (Observation actual : view.observations()) {
+        checkScope(view.process(), actual);
+        if (actual.wasRefused()) {
+          continue;
+        }
         Observation expected = store.evaluateSelection(actual.selection());
         verdict.recordCheck(
             view.promise(),
@@ -208,6 +236,25 @@ final class ReplayChecker {
             expected,
             actual);
       }
+    }
+  }
+
+  /** A query is refused exactly if it reaches beyond the keyspaces of its process. */
+  private void checkScope(String process, Observation actual) {
+    List<String> keyspaces = history.getKeyspaces(process);
+    Selection selection = actual.selection();
+    boolean isInScope =
+        containsKey(
+            keyspaces, selection.field().isEmpty() ? selection.operand() : Items.KEY_PREFIX);
+    if (actual.wasRefused() || !keyspaces.contains("")) {
+      verdict.addStatistic("queries out of scope", isInScope ? 0 : 1);
+      verdict.recordCheck(
+          Promise.P13_SCOPE,
+          actual.wasRefused() != isInScope,
+          "a query was answered outside the keyspaces, or refused inside them",
+          process,
+          keyspaces,
+          actual);
     }
   }
 
@@ -230,7 +277,7 @@ final class ReplayChecker {
     long expected = 0;
     if (received.afterRevision() < received.lastRevision()) {
       for (long checksum :
-          commitChecksums
+          requireNonNull(commitChecksums.get(history.getKeyspaces(received.process())))
               .subMap(received.afterRevision(), false, received.lastRevision(), true)
               .values()) {
         expected = Checksums.chainValue(expected, checksum);

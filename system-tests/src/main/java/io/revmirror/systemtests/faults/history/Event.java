@@ -134,6 +134,9 @@ public sealed interface Event {
     }
   }
 
+  /** The keyspaces of a process's mirror; a full one has the empty prefix. */
+  record Scope(String process, List<String> keyspaces) implements Event {}
+
   /** The {@code numbers} of some rows, at a revision at which a schema limited them. */
   record SchemaObservation(long revision, int maximum, List<Integer> numbers) implements Event {
     public boolean satisfiesSchema() {

@@ -12,6 +12,11 @@ import java.util.stream.Stream;
 public final class Items {
   public static final String KEY_PREFIX = "items/";
 
+  public static final String RECEIPT_PREFIX = "receipts/";
+
+  /** The keyspaces of a run that has partial mirrors. */
+  public static final List<String> KEYSPACES = List.of(KEY_PREFIX, RECEIPT_PREFIX);
+
   /** The field whose index always exists. Its second field is an optional year. */
   public static final String OWNER = "owner";
 

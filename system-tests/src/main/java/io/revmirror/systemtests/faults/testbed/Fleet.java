@@ -50,12 +50,22 @@ public final class Fleet implements Closeable {
           address.etcdEndpoints(),
           DIRECT_WRITER_SHARE);
     }
+    // The first holds only the items, so each of its commits also writes outside its keyspaces.
+    for (int number = 1; number <= load.partialMirrorCount(); number++) {
+      addWorker(
+          "partial-mirror-" + number,
+          WorkerConfig.Role.CACHING_MIRROR,
+          address.endpoints(),
+          DIRECT_WRITER_SHARE,
+          number % 2 == 1 ? List.of(Items.KEY_PREFIX) : Items.KEYSPACES);
+    }
   }
 
   /** Creates the indexes, and returns once every worker has committed and read. */
   public void startWorkers() throws IOException {
     getPermanentFields().forEach(inspector::buildIndex);
     inspector.buildIndex(Items.COLOR);
+    getKeyspaces().forEach(inspector::createKeyspace);
     for (WorkerProcess worker : workers) {
       worker.start();
     }
@@ -77,6 +87,11 @@ public final class Fleet implements Closeable {
   /** Returns the fields whose index exists throughout the run. */
   public List<String> getPermanentFields() {
     return load.keySpace().listPermanentFields();
+  }
+
+  /** Returns the keyspaces that exist throughout the run. */
+  public List<String> getKeyspaces() {
+    return load.partialMirrorCount() > 0 ? Items.KEYSPACES : List.of();
   }
 
   public Inspector getInspector() {
@@ -132,6 +147,16 @@ public final class Fleet implements Closeable {
   private void addWorker(
       String name, WorkerConfig.Role role, List<Endpoint> endpoints, double rateShare)
       throws IOException {
+    addWorker(name, role, endpoints, rateShare, /* keyspaces= */ List.of());
+  }
+
+  private void addWorker(
+      String name,
+      WorkerConfig.Role role,
+      List<Endpoint> endpoints,
+      double rateShare,
+      List<String> keyspaces)
+      throws IOException {
     WorkerConfig config =
         new WorkerConfig(
             name,
@@ -142,6 +167,7 @@ public final class Fleet implements Closeable {
             settings.directory(),
             namespace,
             load.keySpace(),
+            keyspaces,
             load.transactionsPerSecond() * rateShare,
             settings.seed());
     workers.add(new WorkerProcess(config, settings, load.usesOptimizingCompiler()));

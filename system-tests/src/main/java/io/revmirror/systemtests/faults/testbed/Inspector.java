@@ -63,6 +63,18 @@ public final class Inspector implements Closeable {
         () -> client.waitForIndex(schema.getIndexName(field), Duration.ofSeconds(1)));
   }
 
+  public void createKeyspace(String keyspace) {
+    Progress.retryOperation(
+        "the creation of the keyspace " + keyspace,
+        () -> client.createKeyspace(schema.getKeyspacePrefix(keyspace)));
+  }
+
+  public void dropKeyspace(String keyspace) {
+    Progress.retryOperation(
+        "the removal of the keyspace " + keyspace,
+        () -> client.dropKeyspace(schema.getKeyspacePrefix(keyspace)));
+  }
+
   public void dropIndex(String field) {
     String name = schema.getIndexName(field);
     Progress.waitUntil(

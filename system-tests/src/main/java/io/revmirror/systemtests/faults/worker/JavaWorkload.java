@@ -42,7 +42,9 @@ final class JavaWorkload implements Workload {
     reads = new ReadRecorder(client, schema, config.keySpace(), history);
     writes = new WriteRecorder(client, schema, config.keySpace(), history);
     if (client instanceof Mirror mirror) {
-      mirror.addListener(new NotificationRecorder(history).createListener(schema.getTable()));
+      List<String> keyspaces = config.keyspaces().isEmpty() ? List.of("") : config.keyspaces();
+      history.appendEvent(new Event.Scope(history.getProcess(), keyspaces));
+      mirror.addListener(new NotificationRecorder(history).createListener(schema, keyspaces));
     }
   }
 
@@ -121,6 +123,10 @@ final class JavaWorkload implements Workload {
       builder
           .cacheDirectory(config.directory().resolve(config.name() + "-cache"))
           .peerListenAddress("127.0.0.1:0");
+    }
+    if (!config.keyspaces().isEmpty()) {
+      Schema schema = new Schema(config.namespace());
+      builder.keyspaces(config.keyspaces().stream().map(schema::getKeyspacePrefix).toList());
     }
     return builder.start();
   }

@@ -2,11 +2,13 @@ package io.revmirror.systemtests.faults.worker;
 
 import io.revmirror.client.ChangeListener;
 import io.revmirror.client.CommitEvent;
+import io.revmirror.client.RowChange;
 import io.revmirror.client.Table;
 import io.revmirror.systemtests.faults.history.Checksums;
 import io.revmirror.systemtests.faults.history.Event;
 import io.revmirror.systemtests.faults.history.HistoryFile;
 import io.revmirror.systemtests.faults.history.RowState;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Records a checksum of the commits that a listener receives. Used by one thread at a time. */
@@ -45,20 +47,23 @@ final class NotificationRecorder {
     commitCount = 0;
   }
 
-  ChangeListener createListener(Table<String> table) {
+  /** Returns a listener to the rows under {@code keyspaces}, which are relative to the table. */
+  ChangeListener createListener(Schema schema, List<String> keyspaces) {
     return new ChangeListener() {
       @Override
       public void onCommit(CommitEvent event) {
-        List<RowState> changes =
-            event.getChanges(table).stream()
-                .map(
-                    change ->
-                        change
-                            .row()
-                            .map(Schema::toRowState)
-                            .orElseGet(
-                                () -> RowState.ofTombstone(change.key(), event.getRevision())))
-                .toList();
+        List<RowState> changes = new ArrayList<>();
+        for (String keyspace : keyspaces) {
+          for (RowChange<String> change :
+              event.getChanges(Table.ofStrings(schema.getKeyspacePrefix(keyspace)))) {
+            String key = keyspace + change.key();
+            changes.add(
+                change
+                    .row()
+                    .map(row -> Schema.toRowState(key, row))
+                    .orElseGet(() -> RowState.ofTombstone(key, event.getRevision())));
+          }
+        }
         if (!changes.isEmpty()) {
           addCommit(event.getRevision(), changes);
         }

@@ -65,17 +65,23 @@ final class ReadRecorder {
         List.of(
             Selection.ofPrefix(Items.KEY_PREFIX),
             Selection.ofPrefix("").asCount(),
+            Selection.ofPrefix(Items.RECEIPT_PREFIX).asCount(),
             Selection.ofEntry(Items.OWNER, ""),
             Selection.ofEntry(Items.COLOR, "")));
   }
 
-  /** Counts all rows and index entries, which reveals a missing or surplus one anywhere. */
+  /**
+   * Counts all rows and index entries, which reveals a missing or surplus one anywhere. A partial
+   * mirror must refuse some of these queries.
+   */
   boolean countEverything() {
     return recordRead(
         ReadMode.DEFAULT,
         Duration.ZERO,
         List.of(
             Selection.ofPrefix("").asCount(),
+            Selection.ofPrefix(Items.RECEIPT_PREFIX).withLimit(2, /* isReverse= */ true),
+            Selection.ofKey(Items.RECEIPT_PREFIX + "absent"),
             Selection.ofEntry(Items.OWNER, "").asCount(),
             Selection.ofEntry(Items.COLOR, "").asCount()));
   }

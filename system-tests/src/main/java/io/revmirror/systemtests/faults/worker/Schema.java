@@ -35,6 +35,11 @@ public final class Schema {
     return namespace + "/";
   }
 
+  /** Returns the store's prefix for {@code keyspace}, which is relative to the table. */
+  public String getKeyspacePrefix(String keyspace) {
+    return getKeyPrefix() + keyspace;
+  }
+
   public Table<String> getTable() {
     return table;
   }
@@ -64,8 +69,11 @@ public final class Schema {
   }
 
   public static RowState toRowState(Row<String> row) {
-    return new RowState(
-        row.key(), row.value(), row.createRevision(), row.modRevision(), row.version());
+    return toRowState(row.key(), row);
+  }
+
+  static RowState toRowState(String key, Row<String> row) {
+    return new RowState(key, row.value(), row.createRevision(), row.modRevision(), row.version());
   }
 
   public Observation runSelection(View view, Selection selection) {
@@ -76,7 +84,10 @@ public final class Schema {
     };
   }
 
-  /** Runs {@code selections}, except those on the color index while it is absent or building. */
+  /**
+   * Runs {@code selections}, except those on the color index while it is absent or building. A
+   * partial mirror reports its absence as {@code OUT_OF_SCOPE}.
+   */
   List<Observation> runSelections(View view, List<Selection> selections) {
     List<Observation> observations = new ArrayList<>();
     for (Selection selection : selections) {
@@ -85,9 +96,14 @@ public final class Schema {
       } catch (RevmirrorException e) {
         boolean isIndexUnavailable =
             e.getCode() == ErrorCode.INDEX_NOT_FOUND || e.getCode() == ErrorCode.INDEX_NOT_READY;
-        if (!isIndexUnavailable || !selection.field().equals(Items.COLOR)) {
+        boolean isOutOfScope = e.getCode() == ErrorCode.OUT_OF_SCOPE;
+        if (selection.field().equals(Items.COLOR) && (isIndexUnavailable || isOutOfScope)) {
+          continue;
+        }
+        if (!isOutOfScope) {
           throw e;
         }
+        observations.add(Observation.ofRefusal(selection));
       }
     }
     return observations;

@@ -2,6 +2,7 @@ package io.revmirror.systemtests.faults.worker;
 
 import io.revmirror.systemtests.faults.history.KeySpace;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param proxyPorts for each port at which a node can be reached, the proxy to use instead
  * @param directory the directory of the run
+ * @param keyspaces those of a partial mirror, without the namespace; empty for any other client
  */
 public record WorkerConfig(
     String name,
@@ -20,6 +22,7 @@ public record WorkerConfig(
     Path directory,
     String namespace,
     KeySpace keySpace,
+    List<String> keyspaces,
     double transactionsPerSecond,
     long seed) {
   /** The interface through which a worker uses the store. */

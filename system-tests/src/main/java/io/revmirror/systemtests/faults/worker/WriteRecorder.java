@@ -159,7 +159,7 @@ final class WriteRecorder {
     for (CountGuard guard : plan.countGuards()) {
       transaction.requireCountAtMost(schema.createQuery(guard.selection()), guard.maxCount());
     }
-    String receiptKey = "receipts/" + createUniqueName();
+    String receiptKey = Items.RECEIPT_PREFIX + createUniqueName();
     List<Mutation> writes = new ArrayList<>(plan.writes());
     writes.add(Mutation.ofPut(receiptKey, ""));
     writes.forEach(write -> schema.applyMutation(transaction, write));

@@ -279,6 +279,44 @@ final class HistoryTest {
   }
 
   @Test
+  void detectsUnmirroredKeyThatReadsAsAbsent() {
+    Selection absentKey = Selection.ofKey("other/absent");
+    events.add(new Event.Scope(MIRROR, List.of(Items.KEY_PREFIX)));
+    addRead(
+        MIRROR,
+        ReadMode.DEFAULT,
+        2,
+        2,
+        Observation.ofRefusal(absentKey),
+        Observation.ofRows(ENTRY, List.of(ROW)));
+    assertViolations();
+
+    addRead(MIRROR, ReadMode.DEFAULT, 2, 2, Observation.ofRows(absentKey, List.of()));
+    assertViolations(Promise.P13_SCOPE);
+  }
+
+  @Test
+  void detectsRefusalInsideTheKeyspaces() {
+    events.add(new Event.Scope(MIRROR, List.of(Items.KEY_PREFIX)));
+    addRead(MIRROR, ReadMode.DEFAULT, 2, 2, Observation.ofRefusal(ENTRY));
+    assertViolations(Promise.P13_SCOPE);
+  }
+
+  @Test
+  void detectsNotificationOfRowOutsideTheKeyspaces() {
+    events.add(new Event.Scope(MIRROR, List.of(Items.KEY_PREFIX)));
+    events.add(
+        new Event.Notifications(
+            MIRROR, 1, 2, Checksums.chainValue(0, Checksums.hashCommit(List.of(ROW)))));
+    assertViolations();
+
+    events.add(
+        new Event.Notifications(
+            MIRROR, 1, 2, Checksums.chainValue(0, Checksums.hashCommit(finalRows))));
+    assertViolations(Promise.COMPLETE_NOTIFICATIONS);
+  }
+
+  @Test
   void detectsSecondRowInUniqueEntry() {
     String value = "{\"parts\":[{\"serial\":\"7\"}]}";
     addCommit("insert", 3, Mutation.ofPut("items/b", value));

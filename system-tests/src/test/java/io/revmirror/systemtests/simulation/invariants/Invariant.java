@@ -26,6 +26,7 @@ public abstract class Invariant {
             new P8BoundedStaleness(),
             new P10RevocationBarrier(),
             new P11CurrentTransactions(),
+            new P13Scope(),
             new P14Schema(),
             new CompleteNotifications())
         .forEach(invariant -> invariant.checkHistory(history, model));

@@ -41,6 +41,16 @@ public final class ClientHistory {
   /** One call of a change listener. {@code changes} is null for a reload. */
   public record Notification(long revision, Map<String, Optional<RowImage>> changes) {}
 
+  /**
+   * A query of a partial mirror.
+   *
+   * @param keyPrefix the longest prefix of all rows that its result can depend on
+   */
+  public record ScopedQuery(List<String> keyspaces, String keyPrefix, boolean wasRefused) {}
+
+  /** The notifications of a partial mirror, with the changes of the items in its keyspaces. */
+  public record ScopedListener(List<String> keyspaces, List<Notification> notifications) {}
+
   public final List<Call> calls = new ArrayList<>();
   public final List<ViewRecord> views = new ArrayList<>();
   public final List<Attempt> attempts = new ArrayList<>();
@@ -49,6 +59,8 @@ public final class ClientHistory {
   public final List<Outcome> refusals = new ArrayList<>();
   public final List<Outcome> resolutions = new ArrayList<>();
   public final List<List<Notification>> notificationsByListener = new ArrayList<>();
+  public final List<ScopedQuery> scopedQueries = new ArrayList<>();
+  public final List<ScopedListener> scopedListeners = new ArrayList<>();
 
   public final List<Event.SchemaObservation> schemaObservations = new ArrayList<>();
 

@@ -13,6 +13,8 @@ import java.util.List;
  */
 public record Item(
     String owner, Integer year, List<Tag> tags, String serial, int paddingLength, long counter) {
+  public static final String KEY_PREFIX = "items/";
+
   static final Item EMPTY = new Item(null, null, List.of(), null, 0, 0);
 
   /** An array element. Either member may be null. */

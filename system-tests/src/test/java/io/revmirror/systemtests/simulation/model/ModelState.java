@@ -2,7 +2,10 @@ package io.revmirror.systemtests.simulation.model;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -37,6 +40,15 @@ public final class ModelState {
   /** Returns the row at {@code key}, or null. */
   public RowImage findRow(String key) {
     return rows.containsKey(key) ? rows.get(key).image() : null;
+  }
+
+  /** Returns the rows that differ from those of {@code previous}, with a deleted one empty. */
+  public Map<String, Optional<RowImage>> findChanges(ModelState previous) {
+    Map<String, Optional<RowImage>> changes = new TreeMap<>();
+    Stream.concat(rows.keySet().stream(), previous.rows.keySet().stream())
+        .filter(key -> !Objects.equals(findRow(key), previous.findRow(key)))
+        .forEach(key -> changes.put(key, Optional.ofNullable(findRow(key))));
+    return changes;
   }
 
   /** Returns the next state. No two of {@code writes} change the same key. */

@@ -1,37 +1,58 @@
 package io.revmirror.systemtests.simulation.workload;
 
+import io.revmirror.client.Client;
 import io.revmirror.client.ClientBuilder;
 import io.revmirror.client.Mirror;
 import io.revmirror.client.MirrorBuilder;
+import io.revmirror.client.RejectedException;
 import io.revmirror.client.RevisionFloor;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.UnavailableException;
+import io.revmirror.client.View;
 import io.revmirror.client.internal.UnboundedExecutor;
 import io.revmirror.client.internal.api.DefaultClientProvider;
 import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.systemtests.simulation.model.ClientHistory;
+import io.revmirror.systemtests.simulation.model.ClientHistory.ScopedQuery;
+import io.revmirror.systemtests.simulation.model.ItemQuery;
+import io.revmirror.systemtests.simulation.model.ViewRecord;
 import io.revmirror.testkit.ApplicationThread;
 import io.revmirror.testkit.SimulatedProcess;
 import io.revmirror.testkit.SimulationLog;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.Executor;
 
-/** One start of an application process, with a mirror and a direct client that share a floor. */
+/**
+ * One start of an application process, with a full mirror, a partial one and a direct client that
+ * share a floor.
+ */
 final class Application {
-  private static final Path CACHE_DIRECTORY = Path.of("/cache");
+  private static final List<Path> CACHE_DIRECTORIES =
+      List.of(Path.of("/cache"), Path.of("/cache2"));
 
   final SimulatedProcess process;
   final Mirror mirror;
+  final Mirror partialMirror;
   final StoreClient directClient;
+  final List<String> keyspaces;
+  private final ClientHistory history;
   private final List<Endpoint> endpoints;
   private final EventLoop mainLoop;
   private int runningOperationCount;
   private boolean stopping;
 
-  Application(SimulatedProcess process, List<Endpoint> endpoints, ClientHistory history) {
+  Application(
+      SimulatedProcess process,
+      List<Endpoint> endpoints,
+      List<String> keyspaces,
+      ClientHistory history) {
+    this.keyspaces = keyspaces;
+    this.history = history;
     this.process = process;
     this.endpoints = endpoints;
     mainLoop = process.createEventLoop("main");
@@ -40,16 +61,61 @@ final class Application {
     // Like the default executor, it lets a task block on a store client's view.
     UnboundedExecutor executor =
         task -> callbacks.execute(() -> ApplicationThread.start(process, task));
+    // Each mirror sometimes finds the cache that the other one has written.
+    List<Path> directories =
+        process.getRandom().nextInt(8) > 0 ? CACHE_DIRECTORIES : CACHE_DIRECTORIES.reversed();
+    mirror =
+        configureBuilder(drawBuilder(directories.getFirst()), endpoints, floor, executor).start();
+    partialMirror =
+        configureBuilder(drawBuilder(directories.getLast()), endpoints, floor, executor)
+            .keyspaces(keyspaces)
+            .start();
+    directClient = configureBuilder(StoreClient.builder(), endpoints, floor, executor).connect();
+    mirror.addListener(new RecordingListener(history));
+    partialMirror.addListener(new RecordingListener(history, keyspaces));
+  }
+
+  List<Client> getClients() {
+    return List.of(mirror, partialMirror, directClient);
+  }
+
+  /** Runs {@code queries} on a view of {@code client}, and records which it has refused. */
+  ViewRecord runQueries(Client client, View view, Collection<ItemQuery> queries) {
+    return Schema.runQueries(
+        process.getHost(),
+        view,
+        queries,
+        query ->
+            client.equals(partialMirror)
+                ? runScopedQuery(view, query)
+                : Schema.runQuery(view, query));
+  }
+
+  private Object runScopedQuery(View view, ItemQuery query) {
+    Object result = null;
+    boolean wasRefused = false;
+    try {
+      result = Schema.runQuery(view, query);
+    } catch (RejectedException e) {
+      if (e.getCode() != ErrorCode.OUT_OF_SCOPE) {
+        throw e;
+      }
+      wasRefused = true;
+    }
+    history.scopedQueries.add(new ScopedQuery(keyspaces, Schema.getKeyPrefix(query), wasRefused));
+    SimulationLog.recordEvent(wasRefused ? "query out of scope" : "query in scope", query);
+    return result;
+  }
+
+  private MirrorBuilder drawBuilder(Path cacheDirectory) {
     MirrorBuilder builder = Mirror.builder();
     if (process.getRandom().nextInt(4) > 0) {
-      builder.cacheDirectory(CACHE_DIRECTORY);
+      builder.cacheDirectory(cacheDirectory);
     }
     if (process.getRandom().nextInt(4) > 0) {
       builder.peerListenAddress(process.getHost() + ":0");
     }
-    mirror = configureBuilder(builder, endpoints, floor, executor).start();
-    directClient = configureBuilder(StoreClient.builder(), endpoints, floor, executor).connect();
-    mirror.addListener(new RecordingListener(history));
+    return builder;
   }
 
   boolean isRunning() {
@@ -85,13 +151,12 @@ final class Application {
         });
   }
 
-  /** Closes both clients while their operations are still running. */
+  /** Closes the clients while their operations are still running. */
   void closeClients(Runnable onClosed) {
     stopping = true;
     startOperation(
         () -> {
-          mirror.close();
-          directClient.close();
+          getClients().forEach(Client::close);
           mainLoop.execute(onClosed);
         });
   }
@@ -115,9 +180,12 @@ final class Application {
               UNIQUE_VIOLATION,
               INDEX_NOT_FOUND,
               INDEX_FAILED,
+              KEYSPACE_NOT_FOUND,
               CONFLICT,
               OUTCOME_UNKNOWN ->
               true;
+          // A count guard of the partial mirror may name an index that it does not hold.
+          case OUT_OF_SCOPE -> failure.getMessage().startsWith("no index named");
           case CLOSED -> stopping;
           default -> failure instanceof UnavailableException;
         };

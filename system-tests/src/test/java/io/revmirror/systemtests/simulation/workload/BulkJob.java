@@ -18,7 +18,7 @@ final class BulkJob {
 
   private BulkJob() {}
 
-  static void runJob(Client client, RandomGenerator random) {
+  static void runJob(Client client, Client reader, RandomGenerator random) {
     Table<String> table = Table.ofStrings("bulk/" + random.nextLong() + "/");
     Map<String, String> expected = new TreeMap<>();
     try (BulkWriter writer = client.openBulkWriter()) {
@@ -29,7 +29,7 @@ final class BulkJob {
       }
     }
     Map<String, String> actual = new TreeMap<>();
-    client
+    reader
         .read(view -> view.find(table.selectAll()))
         .value()
         .forEach(row -> actual.put(row.key(), row.value().substring(PADDING.length())));

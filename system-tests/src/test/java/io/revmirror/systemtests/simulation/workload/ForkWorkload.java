@@ -13,7 +13,9 @@ import java.util.List;
 
 /** The operations around a rollback of all disks. Each blocks an application thread. */
 final class ForkWorkload {
-  private static final Table<String> ROWS = Table.ofStrings("fork/");
+  static final String KEY_PREFIX = "fork/";
+
+  private static final Table<String> ROWS = Table.ofStrings(KEY_PREFIX);
   private static final String BRANCH_KEY = "branch";
   private static final String LOST_BRANCH = "lost";
 

@@ -68,8 +68,7 @@ final class ReadOperations {
     try (Snapshot snapshot = client.pinSnapshot()) {
       long revision = snapshot.getRevision();
       ApplicationThread.sleepFor(application.process, scheduler.drawNanos(10, 5000));
-      ViewRecord view =
-          Schema.runQueries(application.process.getHost(), snapshot, generator.drawQueries(3));
+      ViewRecord view = application.runQueries(client, snapshot, generator.drawQueries(3));
       assertThat(view.revision()).as("revision of a pinned snapshot").isEqualTo(revision);
       history.views.add(view);
     }
@@ -96,10 +95,10 @@ final class ReadOperations {
         readMethod.apply(
             view -> {
               if (kind == CallKind.READ && scheduler.drawBoolean(SLOW_READER_PROBABILITY)) {
-                history.views.add(Schema.runQueries(host, view, queries));
+                history.views.add(application.runQueries(client, view, queries));
                 ApplicationThread.sleepFor(application.process, scheduler.drawNanos(100, 4000));
               }
-              history.views.add(Schema.runQueries(host, view, queries));
+              history.views.add(application.runQueries(client, view, queries));
               // A mirror promises freshness at the end of the callback, and a direct read at its
               // start.
               return client instanceof Mirror ? scheduler.getNowNanos() : startNanos;

@@ -11,6 +11,7 @@ import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.IndexState;
 import io.revmirror.engine.model.Keys;
+import io.revmirror.systemtests.simulation.model.Item;
 import io.revmirror.systemtests.simulation.model.ItemIndex;
 import io.revmirror.systemtests.simulation.model.ItemQuery;
 import io.revmirror.systemtests.simulation.model.ItemWrite;
@@ -21,10 +22,11 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /** Translates the operations of the model to the public client API. */
 final class Schema {
-  static final String ITEM_PREFIX = "items/";
+  static final String ITEM_PREFIX = Item.KEY_PREFIX;
   static final Table<String> ITEMS = Table.ofStrings(ITEM_PREFIX);
   static final Table<String> MARKERS = Table.ofStrings("markers/");
 
@@ -46,11 +48,12 @@ final class Schema {
         IndexField.ofJson(valuePointer), IndexField.ofJson(rankPointer, FieldType.INTEGER));
   }
 
-  /** Runs {@code queries}, except those on an index that is not ready in {@code view}. */
-  static ViewRecord runQueries(String host, View view, Collection<ItemQuery> queries) {
+  /** Records the results of {@code queries}, except those for which {@code runner} has none. */
+  static ViewRecord runQueries(
+      String host, View view, Collection<ItemQuery> queries, Function<ItemQuery, Object> runner) {
     Map<ItemQuery, Object> results = new LinkedHashMap<>();
     for (ItemQuery query : queries) {
-      Object result = runQuery(view, query);
+      Object result = runner.apply(query);
       if (result != null) {
         results.put(query, result);
       }
@@ -75,11 +78,24 @@ final class Schema {
   }
 
   static RowImage toImage(Row<String> row) {
-    return new RowImage(
-        row.key(), row.value(), row.createRevision(), row.modRevision(), row.version());
+    return toImage(row.key(), row);
   }
 
-  private static Object runQuery(View view, ItemQuery query) {
+  static RowImage toImage(String key, Row<String> row) {
+    return new RowImage(key, row.value(), row.createRevision(), row.modRevision(), row.version());
+  }
+
+  /** Returns the longest prefix of all rows that the result of {@code query} can depend on. */
+  static String getKeyPrefix(ItemQuery query) {
+    return switch (query) {
+      case ItemQuery.Get get -> ITEM_PREFIX + get.key();
+      case ItemQuery.Scan scan -> ITEM_PREFIX + scan.keyPrefix();
+      case ItemQuery.Find _, ItemQuery.Count _ -> ITEM_PREFIX;
+    };
+  }
+
+  /** Returns null for a query on an index that is not ready in {@code view}. */
+  static Object runQuery(View view, ItemQuery query) {
     return switch (query) {
       case ItemQuery.Get get ->
           view.getRow(ITEMS, get.key()).stream().map(Schema::toImage).toList();
@@ -99,7 +115,7 @@ final class Schema {
 
   private static boolean isReady(View view, ItemIndex index) {
     boolean isReady =
-        view.listIndexes().stream()
+        view.listIndexes(ITEMS).stream()
             .anyMatch(
                 definition ->
                     definition.spec().name().equals(index.getName())

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.client.Client;
+import io.revmirror.client.Mirror;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.View;
 import io.revmirror.engine.model.IndexState;
@@ -41,6 +42,7 @@ public final class Workload {
   private final ReadOperations reads;
   private final WriteOperations writes;
   private final ForkWorkload fork;
+  private final Keyspaces keyspaces;
   private final Map<Machine, Application> applications = new LinkedHashMap<>();
   private final long meanGapNanos;
   private boolean stopped;
@@ -53,6 +55,7 @@ public final class Workload {
     reads = new ReadOperations(scheduler, history, generator);
     writes = new WriteOperations(scheduler, history, generator);
     fork = new ForkWorkload(history);
+    keyspaces = new Keyspaces(scheduler);
     meanGapNanos = scheduler.drawNanos(15, 80);
   }
 
@@ -66,7 +69,17 @@ public final class Workload {
       application.startOperation(
           () -> application.directClient.createIndex(Schema.createSpec(index)));
     }
+    List.copyOf(applications.values()).forEach(this::startKeyspaceCreation);
     scheduleOperations();
+  }
+
+  /** Creates the keyspaces that do not exist. */
+  public void startKeyspaceCreation() {
+    startKeyspaceCreation(drawApplication());
+  }
+
+  private void startKeyspaceCreation(Application application) {
+    startWithRetries(application, () -> keyspaces.createAll(application.directClient));
   }
 
   public List<Machine> getMachines() {
@@ -76,7 +89,9 @@ public final class Workload {
   /** Starts the application of {@code machine}, unless it is running. */
   public void startApplication(Machine machine) {
     if (!machine.isRunning()) {
-      applications.put(machine, new Application(machine.startProcess(), endpoints.get(), history));
+      applications.put(
+          machine,
+          new Application(machine.startProcess(), endpoints.get(), keyspaces.drawScope(), history));
     }
   }
 
@@ -139,6 +154,8 @@ public final class Workload {
     for (Application application : applications.values()) {
       assertThat(application.mirror.read(View::listIndexes).value())
           .noneMatch(index -> index.state() == IndexState.BUILDING);
+      assertThat(application.partialMirror.read(View::getRevision).revision()).isPositive();
+      assertThat(application.partialMirror.getStatistics().digestMismatchCount()).isZero();
     }
   }
 
@@ -153,8 +170,14 @@ public final class Workload {
    * @return starts the search for rows that the former applications have written
    */
   public Runnable startForkAccesses(SimulatedNetwork network) {
-    int lostCommitCount = 2 * applications.size();
-    startOnEveryClient(fork::accessUntilRefused);
+    int lostCommitCount = 3 * applications.size();
+    startOnEveryClient(
+        (application, client) -> {
+          if (!client.equals(application.partialMirror)
+              || application.keyspaces.contains(ForkWorkload.KEY_PREFIX)) {
+            fork.accessUntilRefused(application, client);
+          }
+        });
     Machine machine = new Machine("restarted", scheduler, network);
     startApplication(machine);
     Application restarted = applications.get(machine);
@@ -193,19 +216,27 @@ public final class Workload {
   private void startRandomOperation(Application application) {
     if (application.isRunning()
         && application.getRunningOperationCount() < MAX_OPERATIONS_PER_APPLICATION) {
-      Client client = scheduler.drawBoolean(0.7) ? application.mirror : application.directClient;
+      Mirror mirror = scheduler.drawBoolean(0.7) ? application.mirror : application.partialMirror;
+      Client client = scheduler.drawBoolean(0.75) ? mirror : application.directClient;
       application.startOperation(
           () -> {
             runRandomOperation(application, client);
             // A read directly after another call is the hardest case of P5 and P6.
-            reads.readDefault(application, application.mirror);
+            reads.readDefault(application, mirror);
           });
     }
   }
 
   private void runRandomOperation(Application application, Client client) {
     if (scheduler.drawBoolean(0.001)) {
-      BulkJob.runJob(client, scheduler.getRandom());
+      BulkJob.runJob(
+          client,
+          client.equals(application.partialMirror) ? application.mirror : client,
+          scheduler.getRandom());
+    } else if (scheduler.drawBoolean(0.002)) {
+      keyspaces.recreateRandomKeyspace(
+          client,
+          () -> ApplicationThread.sleepFor(application.process, scheduler.drawNanos(1, 3000)));
     } else if (scheduler.drawBoolean(0.015)) {
       writes.changeRandomIndex(client);
     } else if (scheduler.drawBoolean(0.1)) {
@@ -248,13 +279,14 @@ public final class Workload {
     for (Application reader : applications.values()) {
       if (reader.isRunning()) {
         reader.startOperation(() -> reads.readDefault(reader, reader.mirror));
+        reader.startOperation(() -> reads.readDefault(reader, reader.partialMirror));
       }
     }
   }
 
   private void startFinalCommitsOn(Machine machine) {
     Application application = applications.get(machine);
-    for (Client client : List.of(application.mirror, application.directClient)) {
+    for (Client client : application.getClients()) {
       startWithRetries(
           application,
           () -> {
@@ -281,8 +313,9 @@ public final class Workload {
 
   private void startOnEveryClient(BiConsumer<Application, Client> operation) {
     for (Application application : applications.values()) {
-      startWithRetries(application, () -> operation.accept(application, application.mirror));
-      startWithRetries(application, () -> operation.accept(application, application.directClient));
+      for (Client client : application.getClients()) {
+        startWithRetries(application, () -> operation.accept(application, client));
+      }
     }
   }
 

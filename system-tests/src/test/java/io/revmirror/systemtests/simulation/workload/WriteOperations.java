@@ -71,7 +71,7 @@ final class WriteOperations {
     Function<Transaction, Attempt> body =
         transaction -> {
           recordRefusal(attempts, "the body ran again");
-          attempts.add(runBody(application, transaction, queries, writes));
+          attempts.add(runBody(application, client, transaction, queries, writes));
           history.lifetimes.add(
               new Lifetime(
                   attempts.getLast().markerKey(),
@@ -100,7 +100,7 @@ final class WriteOperations {
     boolean isThrowing = scheduler.drawBoolean(0.5);
     Function<Transaction, ViewRecord> body =
         transaction -> {
-          ViewRecord reads = Schema.runQueries(application.process.getHost(), transaction, queries);
+          ViewRecord reads = application.runQueries(client, transaction, queries);
           if (isThrowing) {
             // No attempt has these writes, so their commit would violate P4.
             generator.drawWrites(Map.of()).forEach(write -> Schema.applyWrite(transaction, write));
@@ -126,8 +126,7 @@ final class WriteOperations {
     CommitResult<ViewRecord> result =
         client.transact(
             transaction -> {
-              ViewRecord reads =
-                  Schema.runQueries(application.process.getHost(), transaction, queries);
+              ViewRecord reads = application.runQueries(client, transaction, queries);
               transaction.requireAbsent(Schema.ITEMS, "absent");
               return reads;
             });
@@ -179,12 +178,13 @@ final class WriteOperations {
 
   private Attempt runBody(
       Application application,
+      Client client,
       Transaction transaction,
       List<ItemQuery> queries,
       List<ItemWrite> writes) {
     ViewRecord reads = null;
     if (!queries.isEmpty()) {
-      reads = Schema.runQueries(application.process.getHost(), transaction, queries);
+      reads = application.runQueries(client, transaction, queries);
       history.views.add(reads);
     }
     writes.forEach(write -> Schema.applyWrite(transaction, write));
