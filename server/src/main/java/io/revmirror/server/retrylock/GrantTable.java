@@ -58,10 +58,15 @@ final class GrantTable {
    * #startExpiry}.
    */
   long addGrant(LockRequest holder, long elapsedNanos) {
-    long token = Math.max(lastToken + 1, elapsedNanos);
-    lastToken = token;
+    long token = issueToken(elapsedNanos);
     grantsByToken.put(token, new Grant(holder));
     return token;
+  }
+
+  /** Returns a new token. Unless it is that of a grant, it acts like one that has expired. */
+  long issueToken(long elapsedNanos) {
+    lastToken = Math.max(lastToken + 1, elapsedNanos);
+    return lastToken;
   }
 
   /** Starts the timer of a retry lock, unless its retry has already arrived. */

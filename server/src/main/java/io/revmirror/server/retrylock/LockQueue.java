@@ -9,12 +9,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The retries that contend for one key or range. Waiters are promoted one at a time, in arrival
- * order. The lock is granted in the order of the requests, which promoted waiters of any queue
+ * The retries that contend for one key or range. Waiters are promoted one at a time, in {@link
+ * LockWaiter#PROMOTION_ORDER}. The lock is granted in the order of the requests, which promoted waiters of any queue
  * make. After a retry lock that delayed others, the queue <em>cools down</em>: slow waiters are
  * parked until that ends.
  */
@@ -48,7 +49,7 @@ final class LockQueue {
   int hashSlot = LockedHashes.NO_SLOT;
 
   private final ArrayDeque<LockWaiter> parkedWaiters = new ArrayDeque<>(0);
-  private final ArrayDeque<LockWaiter> waiters = new ArrayDeque<>(2);
+  private final PriorityQueue<LockWaiter> waiters = new PriorityQueue<>(2, LockWaiter.PROMOTION_ORDER);
   private final ArrayDeque<LockRequest> lockRequests = new ArrayDeque<>(2);
   private final List<DeferredWrite> deferredWrites = new ArrayList<>();
   private long meanServiceNanos = TimeUnit.MILLISECONDS.toNanos(1);

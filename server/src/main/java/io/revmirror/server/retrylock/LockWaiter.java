@@ -4,11 +4,24 @@ import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.protocol.runtime.Cancellable;
 import io.revmirror.server.state.RecentChange;
 import io.revmirror.server.validation.SortedReads;
+import io.revmirror.protocol.commit.CommitRequest;
+import io.revmirror.protocol.commit.Conflict;
+import java.util.Comparator;
 import java.util.NavigableSet;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction whose conflict reply is withheld until it holds its locks. */
 final class LockWaiter {
+  /**
+   * Transactions that have waited before go first, by their deadlines. The others follow in the
+   * order of their conflicts.
+   */
+  static final Comparator<LockWaiter> PROMOTION_ORDER =
+      (first, second) -> {
+        int order = Long.compare(first.priorityDeadlineNanos, second.priorityDeadlineNanos);
+        return order != 0 ? order : Long.compare(first.sequenceNumber, second.sequenceNumber);
+      };
+
   final long sessionId;
   final RetryEstimate estimate;
 
@@ -29,11 +42,14 @@ final class LockWaiter {
   /** The queue in which it waits to be promoted. */
   LockQueue queue;
 
+  private final long priorityDeadlineNanos;
+  private final long sequenceNumber;
   private final long initialPromotionCount;
   private @Nullable Cancellable timeout;
 
   LockWaiter(
-      long sessionId,
+      CommitRequest request,
+      long sequenceNumber,
       RetryEstimate estimate,
       NavigableSet<ReadRange> ranges,
       @Nullable SortedReads allReads,
@@ -41,7 +57,10 @@ final class LockWaiter {
       boolean isEscalated,
       ReplyReceiver receiver,
       LockQueue queue) {
-    this.sessionId = sessionId;
+    this.sessionId = request.transactionId().sessionId();
+    this.priorityDeadlineNanos =
+        request.grantToken() == Conflict.NO_GRANT ? Long.MAX_VALUE : estimate.deadlineNanos();
+    this.sequenceNumber = sequenceNumber;
     this.estimate = estimate;
     this.ranges = ranges;
     this.allReads = allReads;

@@ -50,6 +50,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RetryLockManager {
   private static final int MAX_WAITER_COUNT = 1 << 16;
+
+  /** Below the reply timeout of the client. */
   private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private final LockTable locks;
@@ -68,6 +70,7 @@ public final class RetryLockManager {
   private final EventLoop coreLoop;
   private final Consumer<Operation> priorityQueue;
   private final long startNanos;
+  private long waiterCount;
   private boolean isClosed;
 
   /**
@@ -113,7 +116,8 @@ public final class RetryLockManager {
     }
     LockWaiter waiter =
         new LockWaiter(
-            request.transactionId().sessionId(),
+            request,
+            waiterCount++,
             estimate,
             ranges,
             allReads,
@@ -133,8 +137,7 @@ public final class RetryLockManager {
 
   /** Replies to a conflict as soon as {@code change} has committed. */
   public void replyWithoutRetryLock(RecentChange change, ReplyReceiver receiver) {
-    Conflict reply = createConflict(change, change.revision(), Conflict.NO_GRANT);
-    batcher.awaitRevision(change.revision(), new DeferredReply(receiver, reply, false));
+    replyAfterChange(change, Conflict.NO_GRANT, receiver);
   }
 
   /**
@@ -219,10 +222,17 @@ public final class RetryLockManager {
   }
 
   private void onWaitTimeout(LockWaiter waiter) {
-    if (waiter.queue.removeWaiter(waiter)) {
-      denyRetryLock(waiter, waiter.queue.isOverloaded());
-      locks.removeIfIdle(waiter.queue);
+    if (!waiter.queue.removeWaiter(waiter)) {
+      return;
     }
+    if (getMaxWaitNanos(waiter.estimate) < MAX_WAIT_NANOS) {
+      denyRetryLock(waiter, waiter.queue.isOverloaded());
+    } else {
+      // Only the reply is due, not the transaction. The token returns its retry to the front.
+      endWait(waiter);
+      replyAfterChange(waiter.change, grants.issueToken(getElapsedNanos()), waiter.receiver);
+    }
+    locks.removeIfIdle(waiter.queue);
   }
 
   private void denyRetryLock(LockWaiter waiter, boolean isOverloaded) {
@@ -232,6 +242,11 @@ public final class RetryLockManager {
     } else {
       replyWithoutRetryLock(waiter.change, waiter.receiver);
     }
+  }
+
+  private void replyAfterChange(RecentChange change, long token, ReplyReceiver receiver) {
+    Conflict reply = createConflict(change, change.revision(), token);
+    batcher.awaitRevision(change.revision(), new DeferredReply(receiver, reply, false));
   }
 
   private void endWait(LockWaiter waiter) {

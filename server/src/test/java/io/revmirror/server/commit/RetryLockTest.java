@@ -86,6 +86,44 @@ class RetryLockTest {
   }
 
   @Test
+  void lateRetryReturnsToTheFrontOfTheQueue() {
+    var conflicts = submitConflicts(3);
+    leader.advanceTime(Duration.ofMillis(11));
+    var secondRetry = submitRetry(conflicts.get(1));
+    leader.commitAll();
+    assertThat(secondRetry.resultNow()).isInstanceOf(Committed.class);
+    var newcomer = submitConflicts(1).getFirst();
+    var lateRetry = submitRetry(conflicts.getFirst());
+
+    var _ = submitRetry(conflicts.getLast());
+    leader.commitAll();
+
+    assertThat(lateRetry).isDone();
+    assertThat(newcomer).isNotDone();
+  }
+
+  @Test
+  void waitBeyondTheReplyTimeoutIsNotRefusedAndKeepsItsTurn() {
+    var holder = submitConflicts(1).getFirst();
+    var waiters = submitConflicts(100);
+    leader.getPipeline().setPaused(true);
+    var retry = submitRetry(holder);
+
+    leader.advanceTime(Duration.ofMillis(3001));
+    leader.getPipeline().setPaused(false);
+    leader.commitAll();
+    assertThat(retry.resultNow()).isInstanceOf(Committed.class);
+    assertThat(waiters).allMatch(reply -> reply.resultNow() instanceof Conflict);
+
+    var newcomers = submitConflicts(2);
+    var returned = submitRetry(waiters.getFirst());
+    var _ = submitRetry(newcomers.getFirst());
+    leader.commitAll();
+    assertThat(returned).isDone();
+    assertThat(newcomers.getLast()).isNotDone();
+  }
+
+  @Test
   void grantedRetryOvertakesQueuedRequestsAndOutlastsItsExpiry() {
     var conflict = submitConflicts(1).getFirst();
     leader.getPipeline().setPaused(true);
