@@ -20,7 +20,7 @@ A model found it while looking for a stall that feeds itself in [a burst across 
 **Cost.** A client whose every commit takes over a quarter of its timeout has 16 in progress. The first fix also counted 1 s as late. A model that checked it
 slowed the nodes' syncs to 700 ms, and up to 1,629 of 2,000 commits that 0.4.0 saved were refused. Half of the timeout failed `GoodputTest`. A connection that goes silent just after a reply may be closed after 8 s instead of 4.
 
-**Not fixed.** One timely call restores the whole window, so a load of many times the capacity fills it again at once. Growing the window by one for each timely call (slow start)
+**Not fixed then, but [later](burst-admission.md).** One timely call restores the whole window, so a load of many times the capacity fills it again at once. Growing the window by one for each timely call (slow start)
 fixes that in the simulation, but is a congestion controller, and was not adopted. No rule of this kind helps the first window, which is sent before any reply.
 
 **Failed attempt.** Keeping the connection after a timeout if any reply had arrived: the late replies were still discarded, and the resolutions queued behind the whole window.

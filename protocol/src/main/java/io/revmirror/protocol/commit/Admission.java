@@ -8,7 +8,8 @@ import io.revmirror.engine.codec.ByteWriter;
  *
  * @param deadlineNanos the time on the node's clock from which it must not accept the commit
  * @param isBusy whether the sender has at least {@link #BUSY_TRANSACTION_COUNT} transactions in its
- *     window. Only such a client counts toward the window size, and is sent {@link CommitDeferred}.
+ *     window, or uses half of a smaller limit of its own. Only such a client counts toward the
+ *     window size, and is sent {@link CommitDeferred}.
  */
 public record Admission(long deadlineNanos, boolean isBusy) {
   /** Below the smallest window, so that deferred commits without a notice never fill one. */

@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The retries that contend for one key or range. Waiters are promoted one at a time, in {@link
- * LockWaiter#PROMOTION_ORDER}. The lock is granted in the order of the requests, which promoted waiters of any queue
- * make. After a retry lock that delayed others, the queue <em>cools down</em>: slow waiters are
- * parked until that ends.
+ * LockWaiter#PROMOTION_ORDER}. The lock is granted in the order of the requests, which promoted
+ * waiters of any queue make. After a retry lock that delayed others, the queue <em>cools down</em>:
+ * slow waiters are parked until that ends.
  */
 final class LockQueue {
   /** A burst of this size is admitted before its wait can be estimated. */
@@ -49,7 +49,8 @@ final class LockQueue {
   int hashSlot = LockedHashes.NO_SLOT;
 
   private final ArrayDeque<LockWaiter> parkedWaiters = new ArrayDeque<>(0);
-  private final PriorityQueue<LockWaiter> waiters = new PriorityQueue<>(2, LockWaiter.PROMOTION_ORDER);
+  private final PriorityQueue<LockWaiter> waiters =
+      new PriorityQueue<>(2, LockWaiter.PROMOTION_ORDER);
   private final ArrayDeque<LockRequest> lockRequests = new ArrayDeque<>(2);
   private final List<DeferredWrite> deferredWrites = new ArrayList<>();
   private long meanServiceNanos = TimeUnit.MILLISECONDS.toNanos(1);

@@ -1,11 +1,11 @@
 package io.revmirror.server.retrylock;
 
+import io.revmirror.protocol.commit.CommitRequest;
+import io.revmirror.protocol.commit.Conflict;
 import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.protocol.runtime.Cancellable;
 import io.revmirror.server.state.RecentChange;
 import io.revmirror.server.validation.SortedReads;
-import io.revmirror.protocol.commit.CommitRequest;
-import io.revmirror.protocol.commit.Conflict;
 import java.util.Comparator;
 import java.util.NavigableSet;
 import org.jspecify.annotations.Nullable;

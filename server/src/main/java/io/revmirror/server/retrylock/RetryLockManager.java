@@ -116,15 +116,7 @@ public final class RetryLockManager {
     }
     LockWaiter waiter =
         new LockWaiter(
-            request,
-            waiterCount++,
-            estimate,
-            ranges,
-            allReads,
-            change,
-            heldLock,
-            receiver,
-            queue);
+            request, waiterCount++, estimate, ranges, allReads, change, heldLock, receiver, queue);
     waiters.add(waiter);
     queue.addWaiter(waiter);
     // Only this waiter can begin a turn now, and nothing it read changed after that revision.

@@ -10,7 +10,6 @@ import io.revmirror.client.Mirror;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.Transaction;
-import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.testkit.ApplicationThread;
 import io.revmirror.testkit.Machine;
@@ -72,10 +71,8 @@ class GoodputTest {
   @Test
   void slowLinkStaysFullyUsedAtElevenTimesItsCapacity() {
     startWriterOnSlowLink(400);
-    // The first window is sent before any reply shows that the link is slow.
-    runInterval(20);
 
-    ExpectedFailure.assertFails("OUTCOME_UNKNOWN", this::assertFullGoodput);
+    assertFullGoodput();
   }
 
   @Test

@@ -23,6 +23,11 @@ public final class CommitSender {
   /** Keeps a client far below the size at which a node stops reading its connection. */
   private static final int LARGE_REQUEST_WINDOW_BYTES = 4 << 20;
 
+  private static final int INITIAL_WINDOW_SIZE = 32;
+
+  /** The floors of all busy clients add up to at most 256 transactions, or 2 for each. */
+  private static final int WINDOW_FLOOR_DIVISOR = 8;
+
   private final ClientContext context;
   private final ClusterConnections cluster;
   private final StreamedOutcomes streamedOutcomes;
@@ -39,8 +44,14 @@ public final class CommitSender {
     this.cluster = cluster;
     sessionOpener = new SessionOpener(context::getNanoTime, this::advanceCalls);
     context.addComponent(this::onTick, this::abortCalls);
-    window = new SendWindow(context, CommitWindow.MAX_SIZE);
-    byteWindow = new SendWindow(context, LARGE_REQUEST_WINDOW_BYTES);
+    window =
+        new SendWindow(
+            context,
+            new WindowLimit(CommitWindow.MAX_SIZE, INITIAL_WINDOW_SIZE, WINDOW_FLOOR_DIVISOR));
+    // The leader paces large requests, so their latency is no reason to send fewer.
+    byteWindow =
+        new SendWindow(
+            context, new WindowLimit(LARGE_REQUEST_WINDOW_BYTES, LARGE_REQUEST_WINDOW_BYTES, 1));
     leaderWindow = new LeaderWindow(window);
     cluster.addChangeHandler(this::retryCalls);
     cluster.addPushHandler(this::onPush);

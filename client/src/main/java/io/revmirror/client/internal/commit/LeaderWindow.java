@@ -47,6 +47,6 @@ final class LeaderWindow {
     long intervalNanos = deadlineNanos - received.receivedNanos();
     return new Admission(
         received.advertised().clockNanos() + intervalNanos - intervalNanos / DRIFT_DIVISOR,
-        window.getUsedSize() >= Admission.BUSY_TRANSACTION_COUNT);
+        window.isBusy());
   }
 }

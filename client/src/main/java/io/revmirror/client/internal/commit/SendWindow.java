@@ -6,7 +6,7 @@ import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.protocol.ErrorCode;
-import io.revmirror.protocol.commit.CommitWindow;
+import io.revmirror.protocol.commit.Admission;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,13 +18,13 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the work that a client has in progress. Further calls wait in order, before they have read
- * anything. A call is refused on arrival if its expected wait exceeds a quarter of its timeout, and
- * otherwise once it has waited for half of it.
+ * Bounds the work that a client has in progress to a {@link WindowLimit}. Further calls wait in
+ * order, before they have read anything.
  *
- * <p>Liveness: a slow system may not complete a full window within the timeout, so that it would
- * work only on calls that expire. Therefore the window is minimal while the call that ended last
- * took over a quarter of its timeout.
+ * <p>A call is refused once it has waited for three quarters of its timeout. That is what tells
+ * overload from a burst or a failover, whose queues drain faster than their past rate predicts.
+ * From then until the queue is empty, a call is also refused on arrival if its expected wait
+ * exceeds half of its timeout.
  *
  * <p>Thread-safe. Waiting calls are admitted and refused on the loop, outside the lock.
  */
@@ -84,9 +84,20 @@ final class SendWindow {
     }
 
     void release() {
+      release(/* isSaved= */ false);
+    }
+
+    /** Only a call that {@code isSaved} has taken the whole path, and shows its latency. */
+    void release(boolean isSaved) {
       synchronized (SendWindow.this) {
         if (isSent && isCounted) {
-          wasLastCallLate = context.getNanoTime() - sentNanos > timeoutNanos / 4;
+          long nowNanos = context.getNanoTime();
+          lastLatencyNanos = nowNanos - sentNanos;
+          if (lastLatencyNanos > timeoutNanos / 4) {
+            limit.recordLateCall();
+          } else if (isSaved) {
+            limit.recordSavedCall(size, lastLatencyNanos, !waitingSlots.isEmpty(), nowNanos);
+          }
         }
         isSuspended = false;
         setCounted(false);
@@ -105,6 +116,7 @@ final class SendWindow {
       if (counted != isCounted) {
         isCounted = counted;
         usedSize += counted ? size : -size;
+        limit.recordUsedSize(usedSize);
       }
     }
   }
@@ -115,16 +127,19 @@ final class SendWindow {
   /** The slots admitted during this tick and the previous one. */
   private final Queue<Slot> recentSlots = new ArrayDeque<>();
 
-  private long capacity;
+  private final WindowLimit limit;
   private long usedSize;
   private long waitingSize;
   private long admittedSize;
   private long tickCount;
-  private boolean wasLastCallLate;
+  private long lastLatencyNanos;
 
-  SendWindow(ClientContext context, long capacity) {
+  /** The longest timeout of a call that has waited in vain since the queue was last empty. */
+  private long overloadedTimeoutNanos;
+
+  SendWindow(ClientContext context, WindowLimit limit) {
     this.context = context;
-    this.capacity = capacity;
+    this.limit = limit;
     context.addComponent(this::onTick, () -> refuseWaitingSlots(context::createClosedFailure));
   }
 
@@ -145,9 +160,14 @@ final class SendWindow {
     return usedSize;
   }
 
+  /** Returns whether calls that wait for a hot entry could soon fill the window. */
+  synchronized boolean isBusy() {
+    return usedSize >= Math.min(Admission.BUSY_TRANSACTION_COUNT, limit.getSize() / 2);
+  }
+
   void setCapacity(long newCapacity) {
     synchronized (this) {
-      capacity = newCapacity;
+      limit.setCapacity(newCapacity);
     }
     admitWaitingSlots();
   }
@@ -158,12 +178,14 @@ final class SendWindow {
   }
 
   private boolean hasCapacity() {
-    return usedSize < (wasLastCallLate ? Math.min(capacity, CommitWindow.MIN_SIZE) : capacity);
+    return usedSize < limit.getSize();
   }
 
   private void enqueueSlot(Slot slot, long nowNanos) {
-    long expectedNanos = estimateWaitNanos(slot.timeoutNanos, nowNanos);
-    if (expectedNanos > slot.timeoutNanos / 4) {
+    if (waitingSlots.isEmpty()) {
+      overloadedTimeoutNanos = 0;
+    } else if (slot.timeoutNanos <= overloadedTimeoutNanos
+        && estimateWaitNanos(nowNanos) > slot.timeoutNanos / 2) {
       slot.admission.completeExceptionally(createRefusal(slot));
       return;
     }
@@ -173,15 +195,9 @@ final class SendWindow {
     waitingSlots.add(slot);
   }
 
-  /**
-   * Extrapolates the rate of admissions since the oldest waiting call arrived. Over less than an
-   * eighth of the timeout, that would take a failover for overload.
-   */
-  private long estimateWaitNanos(long timeoutNanos, long nowNanos) {
-    Slot oldest = waitingSlots.peek();
-    if (oldest == null || nowNanos - oldest.arrivalNanos < timeoutNanos / 8) {
-      return 0;
-    }
+  /** Extrapolates the rate of admissions since the oldest waiting call arrived. */
+  private long estimateWaitNanos(long nowNanos) {
+    Slot oldest = waitingSlots.element();
     double admittedSince = (double) Math.max(1, admittedSize - oldest.admittedSizeAtArrival);
     return (long) (waitingSize / admittedSince * (double) (nowNanos - oldest.arrivalNanos));
   }
@@ -210,8 +226,7 @@ final class SendWindow {
 
   private void onTick() {
     releaseSlowSlots();
-    long nowNanos = context.getNanoTime();
-    removeWaitingSlots(slot -> nowNanos - slot.arrivalNanos > slot.timeoutNanos / 2)
+    removeOverdueSlots(context.getNanoTime())
         .forEach(slot -> slot.admission.completeExceptionally(createRefusal(slot)));
     admitWaitingSlots();
   }
@@ -225,6 +240,22 @@ final class SendWindow {
       }
     }
     tickCount++;
+    limit.shrinkToUsage(usedSize);
+  }
+
+  /** Leaves a call the time for a retry, and more on a slow system. */
+  private long getMaxWaitNanos(Slot slot) {
+    long quarterNanos = slot.timeoutNanos / 4;
+    return 3 * quarterNanos - Math.min(quarterNanos, 2 * lastLatencyNanos);
+  }
+
+  private synchronized List<Slot> removeOverdueSlots(long nowNanos) {
+    List<Slot> overdue =
+        removeWaitingSlots(slot -> nowNanos - slot.arrivalNanos > getMaxWaitNanos(slot));
+    for (Slot slot : overdue) {
+      overloadedTimeoutNanos = Math.max(overloadedTimeoutNanos, slot.timeoutNanos);
+    }
+    return overdue;
   }
 
   private synchronized List<Slot> removeWaitingSlots(Predicate<Slot> condition) {

@@ -64,6 +64,11 @@ public final class TransactionSlots {
     forEachSlot(SendWindow.Slot::release);
   }
 
+  /** Called instead of {@link #releaseSlots} when a saved attempt is visible. */
+  public void onVisible() {
+    forEachSlot(saved -> saved.release(/* isSaved= */ true));
+  }
+
   /** Called before a {@code beforeCommit} action, which may wait for another commit. */
   void suspendSlots() {
     forEachSlot(SendWindow.Slot::suspend);

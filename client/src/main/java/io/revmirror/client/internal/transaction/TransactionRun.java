@@ -284,7 +284,7 @@ final class TransactionRun<T extends @Nullable Object> {
             .makeVisible(commit.revision(), commit.transactionId().sessionId())
             .thenRun(
                 () -> {
-                  slots.releaseSlots();
+                  slots.onVisible();
                   trace.endAttempt(commit.transactionId(), null);
                 }),
         () -> {

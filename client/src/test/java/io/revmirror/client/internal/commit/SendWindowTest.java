@@ -18,7 +18,7 @@ class SendWindowTest {
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(10);
 
   @AutoClose private final ScriptedCluster cluster = new ScriptedCluster(3);
-  private final SendWindow window = new SendWindow(cluster.context, 10);
+  private final SendWindow window = new SendWindow(cluster.context, new WindowLimit(10, 10, 1));
   private final List<Long> admittedWaitsMillis = new ArrayList<>();
   private final List<Long> refusedWaitsMillis = new ArrayList<>();
   private int callMillis = 10;
@@ -41,12 +41,12 @@ class SendWindowTest {
 
   @Test
   void lastingOverloadIsRefusedOnArrivalAndKeepsTheThroughput() {
-    offerCalls(4, 10_000);
+    offerCalls(4, 20_000);
     admittedWaitsMillis.clear();
     refusedWaitsMillis.clear();
     offerCalls(4, 5000);
 
-    assertThat(admittedWaitsMillis).hasSizeGreaterThan(4900).allMatch(wait -> wait < 2600);
+    assertThat(admittedWaitsMillis).hasSizeGreaterThan(4900).allMatch(wait -> wait < 5100);
     assertThat(refusedWaitsMillis).hasSizeGreaterThan(14_000).containsOnly(0L);
   }
 
@@ -62,11 +62,23 @@ class SendWindowTest {
   }
 
   @Test
-  void callIsRefusedAfterHalfOfItsTimeout() {
+  void burstWithAStallIsNotRefusedForItsPastRate() {
+    offerCalls(2, 1000);
+    callMillis = 2000;
+    offerCalls(2, 1500);
+    callMillis = 5;
+    offerCalls(1, 6000);
+
+    assertThat(refusedWaitsMillis).isEmpty();
+    assertThat(admittedWaitsMillis.getLast()).isZero();
+  }
+
+  @Test
+  void callIsRefusedAfterThreeQuartersOfItsTimeout() {
     window.requestSlot(10, TIMEOUT_NANOS).markSent();
     SendWindow.Slot waiting = window.requestSlot(1, SECONDS.toNanos(1));
 
-    cluster.scheduler.runForMillis(450);
+    cluster.scheduler.runForMillis(700);
     assertThat(waiting.admission).isNotDone();
     cluster.runTwoTicks();
     assertThat(waiting.admission.exceptionNow())
