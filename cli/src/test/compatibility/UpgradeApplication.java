@@ -73,7 +73,8 @@ final class UpgradeApplication {
 
   private static Client connectClient(String[] arguments) {
     String endpoints = System.getenv("REVMIRROR_ENDPOINTS");
-    TlsConfig tls = TlsConfig.ofDirectory(Path.of(System.getenv("REVMIRROR_TLS_DIR")));
+    String tlsDirectory = System.getenv("REVMIRROR_TLS_DIR");
+    TlsConfig tls = tlsDirectory == null ? null : TlsConfig.ofDirectory(Path.of(tlsDirectory));
     if (arguments[2].equals("store")) {
       return StoreClient.builder().endpoints(endpoints).tls(tls).connect();
     }

@@ -117,3 +117,10 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}. If it was renewed, the log says why it is not in use."
+
+      - alert: RevmirrorExpiryLags
+        expr: revmirror_expiry_lag_seconds > 60
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "A row has been due for {{ $value | humanizeDuration }} by the clock of {{ $labels.instance }}, and can still be read. Check the clocks and the disks."

@@ -151,7 +151,7 @@ class DocumentationSnippetsTest {
                   .build(),
               listener);
       assertThat(listener.getSummary().getFailures()).map(Failure::getException).isEmpty();
-      assertThat(listener.getSummary().getTestsSucceededCount()).isEqualTo(4);
+      assertThat(listener.getSummary().getTestsSucceededCount()).isEqualTo(5);
       runStatements(loader);
     }
   }
@@ -164,7 +164,8 @@ class DocumentationSnippetsTest {
       mirror.put(
           Table.ofStrings("grants/"),
           "ann/billing",
-          "{\"user\":\"ann\",\"resource\":\"billing\",\"role\":\"admin\"}");
+          "{\"user\":\"ann\",\"resource\":\"billing\",\"role\":\"admin\","
+              + "\"expiresAt\":\"9000-01-01T00:00:00Z\"}");
       for (int index = 0; index < 20; index++) {
         mirror.put(Table.ofStrings("padding/"), "row" + index, "x".repeat(250_000));
       }

@@ -16,6 +16,7 @@ public final class Machine {
   private Identity identity = Identity.LOOPBACK;
   private long bootNanos;
   private long wallClockOffsetMillis;
+  private long maxPastWallClockMillis;
   private boolean hasPower = true;
   private SimulatedProcess process;
 
@@ -68,7 +69,13 @@ public final class Machine {
     bootNanos = scheduler.getNowNanos();
   }
 
+  /** Returns the latest time that the wall clock has shown. */
+  public long getMaxWallClockMillis() {
+    return Math.max(maxPastWallClockMillis, getWallClockMillis());
+  }
+
   public void stepWallClock(long deltaMillis) {
+    maxPastWallClockMillis = getMaxWallClockMillis();
     wallClockOffsetMillis += deltaMillis;
   }
 
@@ -80,7 +87,7 @@ public final class Machine {
     return scheduler.getNowNanos() - bootNanos;
   }
 
-  long getWallClockMillis() {
+  public long getWallClockMillis() {
     return EPOCH_MILLIS + wallClockOffsetMillis + NANOSECONDS.toMillis(scheduler.getNowNanos());
   }
 

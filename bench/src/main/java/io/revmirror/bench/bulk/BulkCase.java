@@ -17,5 +17,13 @@ enum BulkCase {
   /** Keys that are never reused are inserted, rewritten with another size, and deleted. */
   CHURN,
   /** Like {@link #LOAD}, while one more mirror is suspended for nine tenths of the time. */
-  SLOW_MIRROR
+  SLOW_MIRROR,
+  /** As many rows as the table holds are due together. The phase first builds their index. */
+  EXPIRY_WAVE,
+  /** Rows are written that expire after a second. It also reports {@code expiry_lag_p99_ms}. */
+  STEADY_EXPIRY;
+
+  boolean expiresRows() {
+    return this == EXPIRY_WAVE || this == STEADY_EXPIRY;
+  }
 }

@@ -91,8 +91,13 @@ public final class BulkCommand extends FixedRateScenario {
     for (BulkCase bulkCase : bulkCases) {
       if (bulkCase == BulkCase.DELETE) {
         jobs.fillTable();
+      } else if (bulkCase == BulkCase.EXPIRY_WAVE) {
+        jobs.getExpiryJobs().loadDueRows(rowCount);
       }
       phases.add(runCase(coordinator, jobs, bulkCase));
+      if (bulkCase.expiresRows()) {
+        jobs.getExpiryJobs().removeTable();
+      }
       coordinator.runPhase(List.of(jobs.getTable()), Duration.ofMillis(1), _ -> {});
     }
     // A later run on the same store starts from an empty table.
@@ -116,9 +121,12 @@ public final class BulkCommand extends FixedRateScenario {
                     List.of(
                         () -> timeJob(jobs, bulkCase, phase, report),
                         () -> throttleProcesses(slowMirrors, phase))));
-    int jobSeconds = (int) Math.ceil(report.getNumber("job_seconds"));
+    double startSeconds = report.getNumber("job_start_seconds");
+    int endSecond = (int) Math.ceil(startSeconds + report.getNumber("job_seconds"));
     Latencies duringJob =
-        result.getCommitSummary(FleetWorkload.TRANSACTION_SERIES).getLatencies(0, jobSeconds);
+        result
+            .getCommitSummary(FleetWorkload.TRANSACTION_SERIES)
+            .getLatencies((int) startSeconds, endSecond);
     report.putNumber("p99_during_job_ms", duringJob.getPercentileMillis(99));
     report.putAll(FleetReport.createReport(fleet, result));
     Progress.printLine(
@@ -138,11 +146,19 @@ public final class BulkCommand extends FixedRateScenario {
   private static void timeJob(BulkJobs jobs, BulkCase bulkCase, Phase phase, Report report)
       throws InterruptedException {
     phase.sleepUntil(phase.warmUpNanos());
+    long preparationNanos = System.nanoTime();
+    if (bulkCase.expiresRows()) {
+      jobs.getExpiryJobs().buildExpiringIndex();
+    }
+    report.putNumber("job_start_seconds", Timing.getSecondsSince(preparationNanos));
     long startNanos = System.nanoTime();
     long rowCount = jobs.runJob(bulkCase, () -> phase.getElapsedNanos() < phase.durationNanos());
     double jobSeconds = Timing.getSecondsSince(startNanos);
     report.putNumber("bulk_rows_per_second", (double) rowCount / jobSeconds);
     report.putNumber("job_seconds", jobSeconds);
+    if (bulkCase == BulkCase.STEADY_EXPIRY) {
+      report.putNumber("expiry_lag_p99_ms", (double) jobs.getExpiryJobs().getLagP99Millis());
+    }
   }
 
   private static List<ProcessHandle> findSlowMirrors(Coordinator coordinator) {

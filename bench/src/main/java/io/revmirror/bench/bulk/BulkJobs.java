@@ -27,18 +27,24 @@ final class BulkJobs {
 
   private final StoreClient client;
   private final AtomicCommitJob atomicCommits;
+  private final ExpiryJobs expiry;
   private BulkTable table;
 
   BulkJobs(StoreClient client, BulkTable table, AtomicCommitJob atomicCommits) {
     this.client = client;
     this.table = table;
     this.atomicCommits = atomicCommits;
+    expiry = new ExpiryJobs(client);
     client.createIndex(BulkTable.BY_GROUP);
     client.waitForIndex(BulkTable.BY_GROUP.name(), BACKFILL_TIMEOUT);
   }
 
   BulkTable getTable() {
     return table;
+  }
+
+  ExpiryJobs getExpiryJobs() {
+    return expiry;
   }
 
   void fillTable() {
@@ -58,6 +64,8 @@ final class BulkJobs {
       }
       case DELETE -> deleteRows(isRunning);
       case BACKFILL -> buildIndexCopies();
+      case EXPIRY_WAVE -> expiry.waitForWave(isRunning);
+      case STEADY_EXPIRY -> expiry.writeShortLivedRows(isRunning);
       case CHURN -> churnRows(isRunning);
     };
   }

@@ -63,10 +63,22 @@ final class IndexCommand {
     @Option(names = "--unique", description = "Allow at most one row in each entry.")
     boolean isUnique;
 
+    @Option(
+        names = "--expire",
+        description = "Delete each row once the time in its one :instant field has passed.")
+    boolean isExpiring;
+
+    @Option(names = "--yes", description = "With --expire, also if rows are already due.")
+    boolean isConfirmed;
+
     @Override
     protected void run() {
       List<IndexField> parsedFields = fields.stream().map(IndexFieldSyntax::parseField).toList();
-      IndexSpec indexSpec = new IndexSpec(name, Keys.fromString(prefix), parsedFields, isUnique);
+      IndexSpec indexSpec =
+          new IndexSpec(name, Keys.fromString(prefix), parsedFields, isUnique, isExpiring);
+      if (isExpiring && !isConfirmed && !getClient().readFresh(this::isNameInUse).value()) {
+        DueRowPreview.requireNoDueRows(getClient(), indexSpec, getErrorOutput());
+      }
       getClient().createIndex(indexSpec);
       getClient().waitForIndex(name, BUILD_TIMEOUT);
       Summary result = getClient().readFresh(this::countEntries).value();
@@ -74,7 +86,15 @@ final class IndexCommand {
           "index %s is ready at revision %d, with %d entries for %d rows"
               .formatted(name, result.revision(), result.entryCount(), result.rowCount());
       printResult(
-          result, result.entryCount() > 0 ? text : text + "\n" + describeEmptyIndex(result));
+          result,
+          result.entryCount() > 0 || isConfirmed ? text : text + "\n" + describeEmptyIndex(result));
+    }
+
+    /** The store then changes nothing, or refuses the creation. */
+    private boolean isNameInUse(View view) {
+      return view.listIndexes().stream()
+          .anyMatch(
+              index -> index.spec().name().equals(name) && index.state() != IndexState.FAILED);
     }
 
     private Summary countEntries(View view) {
@@ -121,6 +141,7 @@ final class IndexCommand {
         String prefix,
         List<String> fields,
         boolean unique,
+        boolean expiring,
         String state,
         @Nullable Long entryCount,
         String failure) {
@@ -132,6 +153,7 @@ final class IndexCommand {
             TerminalText.formatBytes(spec.keyPrefix()),
             spec.fields().stream().map(IndexFieldSyntax::formatField).toList(),
             spec.unique(),
+            spec.expiring(),
             state.name().toLowerCase(Locale.ROOT),
             state == IndexState.READY ? view.count(Table.RAW.getIndex(spec.name())) : null,
             definition.failure());
@@ -141,7 +163,14 @@ final class IndexCommand {
         String entries = entryCount == null ? "" : "  " + entryCount + " entries";
         String line =
             "%s  %s%s  prefix '%s'  %sfields %s  %s"
-                .formatted(name, state, entries, prefix, unique ? "unique " : "", fields, failure);
+                .formatted(
+                    name,
+                    state,
+                    entries,
+                    prefix,
+                    (unique ? "unique " : "") + (expiring ? "expiring " : ""),
+                    fields,
+                    failure);
         return TerminalText.escapeControlCharacters(line.strip());
       }
     }

@@ -9,6 +9,7 @@ import io.revmirror.client.history.BackupArchive;
 import io.revmirror.client.history.model.ChangeSelection;
 import io.revmirror.client.history.model.KeyChange;
 import io.revmirror.client.history.model.WriterActivity;
+import io.revmirror.engine.model.CommitOrigin;
 import io.revmirror.engine.model.Keys;
 import java.io.IOException;
 import java.util.Base64;
@@ -83,6 +84,9 @@ public final class HistoryCommand extends Subcommand {
     if (change.value().isEmpty()) {
       document.put("deleted_count", change.deletesAbsentKey() ? 0 : 1);
     }
+    if (isExpiry(change)) {
+      document.put("expired", true);
+    }
     Optional<String> text = change.value().flatMap(TerminalText::decodeUtf8);
     return text.isEmpty() && change.value().isPresent()
         ? document.put("value_base64", Base64.getEncoder().encodeToString(change.value().get()))
@@ -96,8 +100,15 @@ public final class HistoryCommand extends Subcommand {
         + change
             .value()
             .map(value -> "\tput\t" + TerminalText.formatBytes(value))
-            .orElse(change.deletesAbsentKey() ? "\tdelete\t(absent)" : "\tdelete")
+            .orElse(
+                change.deletesAbsentKey()
+                    ? "\tdelete\t(absent)"
+                    : isExpiry(change) ? "\tdelete\t(expired)" : "\tdelete")
         + "\n";
+  }
+
+  private static boolean isExpiry(KeyChange change) {
+    return change.origin().filter(CommitOrigin::isExpiry).isPresent();
   }
 
   private static Activity createActivity(WriterActivity writer) {

@@ -112,7 +112,12 @@ public final class IndexKeyExtractor {
 
   private IndexKeyList extractKeys(ParsedRow row, IndexRules rules) {
     try {
-      return combineFields(row, readFields(row, rules), rules);
+      List<List<byte[]>> valuesByField = readFields(row, rules);
+      if (spec.expiring() && valuesByField.getFirst().size() > 1) {
+        throw new InvalidValueException(
+            "it has " + valuesByField.getFirst().size() + " expiry times, expected at most 1");
+      }
+      return combineFields(row, valuesByField, rules);
     } catch (InvalidValueException e) {
       throw createFailure(row, e);
     }

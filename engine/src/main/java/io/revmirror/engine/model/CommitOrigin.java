@@ -22,10 +22,22 @@ public record CommitOrigin(Instant time, String identity, String reason) {
 
   private static final String RENUMBERING_REASON_OF_0_5_0 = "renumber rows after a vouch";
 
+  private static final String EXPIRY_REASON_PREFIX = "expired by index ";
+
   /** Returns whether the store put rows with their own values, to replace ambiguous revisions. */
   public boolean isRenumbering() {
     return identity.isEmpty()
         && (reason.equals(RENUMBERING_REASON) || reason.equals(RENUMBERING_REASON_OF_0_5_0));
+  }
+
+  /** Returns the reason of the commits that delete the due rows of the index {@code indexName}. */
+  public static String describeExpiry(String indexName) {
+    return EXPIRY_REASON_PREFIX + indexName;
+  }
+
+  /** Returns whether the store deleted rows whose time had passed. */
+  public boolean isExpiry() {
+    return identity.isEmpty() && reason.startsWith(EXPIRY_REASON_PREFIX);
   }
 
   /** Returns whether {@code reason} is within {@link #MAX_REASON_BYTES}. */

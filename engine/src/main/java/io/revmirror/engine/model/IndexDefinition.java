@@ -23,6 +23,9 @@ public record IndexDefinition(
   /** Stored as the failure of a building index whose cursor field also holds {@code upgrade}. */
   private static final String BUILD_MARKER = "format 2";
 
+  /** Marks an expiring index in the instant mask, above the bit of any field. */
+  private static final int EXPIRING_FLAG = 1 << Limits.MAX_INDEX_FIELDS;
+
   public static IndexDefinition ofBuilding(int id, IndexSpec spec, byte[] backfillCursor) {
     return new IndexDefinition(
         id, spec, IndexState.BUILDING, backfillCursor, "", IndexUpgrade.NONE);
@@ -58,9 +61,12 @@ public record IndexDefinition(
   }
 
   private static IndexSpec readInstantMask(ByteReader reader, IndexSpec spec) {
-    return reader.hasRemaining()
-        ? spec.withFieldTypes(reader.readVarInt(), FieldType.INSTANT)
-        : spec;
+    if (!reader.hasRemaining()) {
+      return spec;
+    }
+    int mask = reader.readVarInt();
+    IndexSpec typed = spec.withFieldTypes(mask, FieldType.INSTANT);
+    return mask == (EXPIRING_FLAG | 1) && spec.fields().size() == 1 ? typed.asExpiring() : typed;
   }
 
   /**
@@ -68,7 +74,7 @@ public record IndexDefinition(
    * mirror sees instant fields as strings, so their mask is nested there too.
    */
   public void writeTo(ByteWriter writer) {
-    int instantMask = spec.computeInstantMask();
+    int instantMask = spec.computeInstantMask() | (spec.expiring() ? EXPIRING_FLAG : 0);
     spec.withFieldTypes(instantMask, FieldType.STRING).writeTo(writer.writeVarInt(id));
     writer.writeEnum(state);
     byte[] maskBytes =

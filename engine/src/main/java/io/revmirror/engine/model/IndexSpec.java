@@ -14,8 +14,10 @@ import java.util.stream.IntStream;
  *
  * @param keyPrefix the prefix of the keys of the indexed rows
  * @param unique whether an index entry may hold at most one row
+ * @param expiring see {@link #asExpiring}
  */
-public record IndexSpec(String name, byte[] keyPrefix, List<IndexField> fields, boolean unique) {
+public record IndexSpec(
+    String name, byte[] keyPrefix, List<IndexField> fields, boolean unique, boolean expiring) {
   private static final Pattern VALID_NAME = Pattern.compile("[A-Za-z0-9_.-]{1,128}");
 
   public IndexSpec {
@@ -33,7 +35,16 @@ public record IndexSpec(String name, byte[] keyPrefix, List<IndexField> fields, 
           "index %s has %d fields, expected 1 to %d"
               .formatted(name, fields.size(), Limits.MAX_INDEX_FIELDS));
     }
+    if (expiring && (fields.size() > 1 || fields.getFirst().type() != FieldType.INSTANT)) {
+      throw new IllegalArgumentException(
+          "expiring index " + name + " must have exactly one field, of the type instant");
+    }
     fields = List.copyOf(fields);
+  }
+
+  /** Creates the specification of an index that deletes no rows. */
+  public IndexSpec(String name, byte[] keyPrefix, List<IndexField> fields, boolean unique) {
+    this(name, keyPrefix, fields, unique, false);
   }
 
   /** Returns a non-unique index over the rows whose keys start with {@code keyPrefix}. */
@@ -53,13 +64,31 @@ public record IndexSpec(String name, byte[] keyPrefix, List<IndexField> fields, 
     }
   }
 
+  /** Reads the result of {@link #writeTo} for an index that is known to be expiring. */
+  public static IndexSpec readExpiringFrom(ByteReader reader) {
+    try {
+      return readFrom(reader).asExpiring();
+    } catch (IllegalArgumentException e) {
+      throw new MalformedDataException("invalid index specification: " + e.getMessage(), e);
+    }
+  }
+
+  /** Writes the components that 0.5.0 knows, which are all but {@code expiring}. */
   public void writeTo(ByteWriter writer) {
     writer.writeString(name).writeBytes(keyPrefix);
     writer.writeList(fields, IndexField::writeTo).writeBoolean(unique);
   }
 
   public IndexSpec asUnique() {
-    return new IndexSpec(name, keyPrefix, fields, true);
+    return new IndexSpec(name, keyPrefix, fields, true, expiring);
+  }
+
+  /**
+   * Returns a specification under which the store deletes each row once the time in its one instant
+   * field has passed, also if it has when the index is created. A row without that field stays.
+   */
+  public IndexSpec asExpiring() {
+    return new IndexSpec(name, keyPrefix, fields, unique, true);
   }
 
   /** Returns a mask with bit i set if field i is an instant. */
@@ -70,6 +99,7 @@ public record IndexSpec(String name, byte[] keyPrefix, List<IndexField> fields, 
         .sum();
   }
 
+  /** The result is not expiring. */
   IndexSpec withFieldTypes(int fieldMask, FieldType type) {
     List<IndexField> newFields =
         IntStream.range(0, fields.size())
@@ -101,11 +131,12 @@ public record IndexSpec(String name, byte[] keyPrefix, List<IndexField> fields, 
         && name.equals(spec.name)
         && Arrays.equals(keyPrefix, spec.keyPrefix)
         && fields.equals(spec.fields)
-        && unique == spec.unique;
+        && unique == spec.unique
+        && expiring == spec.expiring;
   }
 
   @Override
   public int hashCode() {
-    return Objects.hash(name, Arrays.hashCode(keyPrefix), fields, unique);
+    return Objects.hash(name, Arrays.hashCode(keyPrefix), fields, unique, expiring);
   }
 }

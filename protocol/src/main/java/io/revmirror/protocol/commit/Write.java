@@ -17,6 +17,7 @@ public sealed interface Write {
       case Increment.TAG ->
           new Increment(reader.readBytes(), reader.readString(), reader.readLong());
       case CreateIndex.TAG -> new CreateIndex(IndexSpec.readFrom(reader));
+      case CreateIndex.EXPIRING_TAG -> new CreateIndex(IndexSpec.readExpiringFrom(reader));
       case DropIndex.TAG -> new DropIndex(reader.readString());
       case DeleteAbsentKeys.TAG -> new DeleteAbsentKeys(KeyRange.readFrom(reader));
       case PutPrefixEntry.TAG -> new PutPrefixEntry(PrefixEntry.readFrom(reader));
@@ -75,9 +76,12 @@ public sealed interface Write {
   record CreateIndex(IndexSpec spec) implements Write {
     private static final int TAG = 3;
 
+    /** From V0_6_0 on. */
+    private static final int EXPIRING_TAG = 16;
+
     @Override
     public void writeTo(ByteWriter writer) {
-      writer.writeByte(TAG);
+      writer.writeByte(spec.expiring() ? EXPIRING_TAG : TAG);
       spec.writeTo(writer);
     }
   }

@@ -27,6 +27,7 @@ import io.revmirror.protocol.cluster.ForwardedPayload;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.cluster.LinkProbe;
 import io.revmirror.protocol.cluster.LinkProbeReply;
+import io.revmirror.protocol.cluster.PeerClock;
 import io.revmirror.protocol.cluster.PeerHeartbeat;
 import io.revmirror.protocol.cluster.PeerPing;
 import io.revmirror.protocol.cluster.PeerPong;
@@ -115,6 +116,7 @@ final class MessageRegistry {
           new MessageType<>(22, LinkProbe.class, LinkProbe::readFrom),
           new MessageType<>(23, LinkProbeReply.class, LinkProbeReply::readFrom),
           new MessageType<>(25, RevokedIdentities.class, RevokedIdentities::readFrom),
+          new MessageType<>(27, PeerClock.class, PeerClock::readFrom),
           new MessageType<>(28, QuotaDetails.class, QuotaDetails::readFrom),
           // 30 to 49: commits.
           new MessageType<>(30, OpenSession.class, reader -> new OpenSession()),

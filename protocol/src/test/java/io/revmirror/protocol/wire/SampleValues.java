@@ -60,6 +60,9 @@ final class SampleValues {
     }
     Class<?> valueClass = MethodType.methodType((Class<?>) type).unwrap().returnType(); // Unboxed.
     int number = 128 + Math.floorMod(name.hashCode(), 10_000);
+    if (name.equals("expiring")) {
+      return false; // IndexSpec allows true only with one instant field.
+    }
     if (valueClass.isEnum()) {
       enumClasses.add(valueClass);
       return valueClass.getEnumConstants()[1];

@@ -38,10 +38,12 @@ import io.revmirror.server.validation.PreparedWrites;
 import io.revmirror.server.validation.ReadValidator;
 import io.revmirror.server.validation.WriteRestriction;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +72,7 @@ public final class CommitPipeline {
   private final Pacer pacer;
   private final IndexBackfill backfill;
   private final SchemaChecker schemaChecker;
+  private final RowExpirer expirer;
   private final OperationScheduler scheduler;
 
   /**
@@ -102,6 +105,9 @@ public final class CommitPipeline {
             committer, batcher, sessions, pending, pacer, environment, coreLoop, worker);
     this.backfill =
         new IndexBackfill(pending, scheduler, config.maxCommitBytes(), environment::nanoTime);
+    this.expirer =
+        new RowExpirer(
+            state.getEngine(), pending, scheduler, config.maxCommitBytes(), environment.nanoTime());
     this.schemaChecker =
         new SchemaChecker(
             state.getEngine(), coreLoop, worker, environment::nanoTime, this::proposePrefixEntry);
@@ -249,6 +255,17 @@ public final class CommitPipeline {
       backfill.scheduleStep();
       schemaChecker.scheduleRound();
       scheduler.tick();
+    }
+  }
+
+  /**
+   * Deletes the rows that are due. Call it periodically.
+   *
+   * @param clock supplies an epoch millisecond that a majority's wall clocks have reached
+   */
+  public void expireRows(Supplier<OptionalLong> clock) {
+    if (!scheduler.isClosed()) {
+      expirer.startSweeps(clock, environment.nanoTime());
     }
   }
 

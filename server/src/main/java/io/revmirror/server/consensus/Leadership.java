@@ -19,6 +19,8 @@ import io.revmirror.server.stream.History;
 import io.revmirror.server.validation.CommitException;
 import io.revmirror.server.validation.PreparedWrites;
 import io.revmirror.server.validation.WriteRestriction;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -130,9 +132,11 @@ public final class Leadership {
     }
   }
 
-  void tick() {
+  /** {@code majorityClock} is that of {@link CommitPipeline#expireRows}. */
+  void tick(Supplier<OptionalLong> majorityClock) {
     schemaPreloader.preloadSchemas(replica.getState().getEngine());
     if (pipeline != null) {
+      pipeline.expireRows(majorityClock);
       pipeline.tick();
     } else {
       // A follower scans too, so that its election needs no scan.

@@ -7,6 +7,7 @@ import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.cluster.Member;
+import io.revmirror.protocol.cluster.PeerClock;
 import io.revmirror.protocol.cluster.PeerHeartbeat;
 import io.revmirror.protocol.cluster.PeerPing;
 import io.revmirror.protocol.cluster.PeerState;
@@ -27,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -48,6 +50,7 @@ final class PeerLinks implements PeerConnection.Listener {
   private final Endpoint ownEndpoint;
   private final SortedMap<Integer, List<Integer>> configuredIdsByNode = new TreeMap<>();
   private final SortedMap<Integer, PeerLink> links = new TreeMap<>();
+  private final MajorityClock majorityClock = new MajorityClock();
   private boolean hasEndpointChanged;
   private Consumer<Endpoint> foreignPeerListener = _ -> {};
 
@@ -185,6 +188,14 @@ final class PeerLinks implements PeerConnection.Listener {
     raft.upgradeCluster(this::usesCurrentVersion);
   }
 
+  /** See {@link MajorityClock}. */
+  OptionalLong findMajorityTimeMillis() {
+    long nowNanos = context.getNanoTime();
+    majorityClock.recordReading(
+        context.getNodeId(), context.environment().currentTimeMillis(), nowNanos);
+    return majorityClock.findTimeMillis(raft.getMembership(), nowNanos);
+  }
+
   /** Returns why the last dial failed, for each peer that has no connection. */
   List<String> listDialFailures() {
     return links.values().stream().flatMap(link -> link.describeDialFailure().stream()).toList();
@@ -259,6 +270,8 @@ final class PeerLinks implements PeerConnection.Listener {
       }
       case PeerPing ping -> placement.onPing(peerId, ping);
       case PeerHeartbeat heartbeat -> digestMonitor.onHeartbeat(peerId, heartbeat);
+      case PeerClock clock ->
+          majorityClock.recordReading(peerId, clock.timeMillis(), context.getNanoTime());
       case QuotaDetails details -> quotaMonitor.onDetails(peerId, details);
       case QuotaStatus report -> quotaMonitor.onReport(peerId, report);
       default ->
@@ -304,6 +317,9 @@ final class PeerLinks implements PeerConnection.Listener {
     connection.sendMessage(digestMonitor.createHeartbeat());
     quotaMonitor.createDetails().ifPresent(connection::sendMessage);
     connection.sendMessage(quotaMonitor.createStatus());
+    if (connection.getWireVersion().isAtLeast(WireVersion.V0_6_0)) {
+      connection.sendMessage(new PeerClock(context.environment().currentTimeMillis()));
+    }
   }
 
   private PeerLink getOrCreateLink(int peerId) {

@@ -212,7 +212,7 @@ public final class RaftDriver {
     raft.tick(context.getNanoTime());
     replica.tick();
     quotaMonitor.updateRestriction(raft.getMembership(), peers::isConnected);
-    leadership.tick();
+    leadership.tick(peers::findMajorityTimeMillis);
     readBarrier.tick();
     timeline.tick();
     scheduleDrain();

@@ -113,8 +113,14 @@ public final class PendingState {
     return engine.getRevision();
   }
 
-  boolean isClusterUpgraded() {
-    return isClusterUpgraded;
+  /** Refuses a {@code feature} whose state nodes of 0.5.0 would drop, while there may be any. */
+  void requireUpgradedCluster(String feature) {
+    if (!isClusterUpgraded) {
+      throw new CommitException(
+          ErrorCode.PRECONDITION_FAILED,
+          feature
+              + " needs every node on 0.6.0; `revmirror status` shows the state of the upgrade");
+    }
   }
 
   public void setClusterUpgraded(boolean isUpgraded) {

@@ -12,13 +12,7 @@ final class PrefixEntryRules {
 
   /** Throws a {@link CommitException} if {@code requested} is refused. */
   static CatalogChange createChange(PendingState pending, PrefixEntry requested) {
-    String kindName = requested.kind().name().toLowerCase(Locale.ROOT);
-    if (!pending.isClusterUpgraded()) {
-      throw new CommitException(
-          ErrorCode.PRECONDITION_FAILED,
-          "a %s needs every node on 0.6.0; `revmirror status` shows the state of the upgrade"
-              .formatted(kindName));
-    }
+    pending.requireUpgradedCluster("a " + requested.kind().name().toLowerCase(Locale.ROOT));
     if (requested.prefix().length > Limits.MAX_KEY_BYTES) {
       throw new CommitException(
           ErrorCode.KEY_TOO_LARGE,

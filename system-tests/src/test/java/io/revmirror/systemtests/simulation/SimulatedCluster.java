@@ -12,6 +12,7 @@ import io.revmirror.testkit.SimulatedProcess;
 import io.revmirror.testkit.SimulationLog;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -88,6 +89,22 @@ final class SimulatedCluster {
   /** Omits the replicas, which clients must discover. */
   List<Endpoint> getEndpoints() {
     return getVoters().stream().map(SimulatedNode::getEndpoint).toList();
+  }
+
+  /** Returns the latest time that as many hosts as the smallest majority have shown. */
+  long findMajorityClockMillis() {
+    return Stream.concat(allNodes.stream(), otherHosts.stream())
+        .map(node -> node.machine.getMaxWallClockMillis())
+        .sorted(Comparator.reverseOrder())
+        .toList()
+        .get(founderCount / 2);
+  }
+
+  long findEarliestClockMillis() {
+    return members.stream()
+        .mapToLong(node -> node.machine.getWallClockMillis())
+        .min()
+        .orElseThrow();
   }
 
   /** Adds a machine with an empty disk to the configuration, without starting it. */

@@ -37,7 +37,8 @@ final class Simulation {
     this.scheduler = scheduler;
     network = new SimulatedNetwork(scheduler);
     cluster = new SimulatedCluster(scheduler, network);
-    workload = new Workload(scheduler, history, cluster::getEndpoints);
+    workload =
+        new Workload(scheduler, history, cluster::getEndpoints, cluster::findMajorityClockMillis);
     operator = new Operator(scheduler, network, cluster, history);
   }
 
@@ -114,6 +115,7 @@ final class Simulation {
     waitUntil("every replica has been read", () -> workload.isIdle() && operator.isIdle());
     scheduler.runFor(IDLE_DURATION_NANOS);
     workload.requireServingMirrors();
+    workload.startExpiryCheck(cluster.findEarliestClockMillis() - 1000);
     workload.startOutcomeCollection();
     waitUntil("every outcome is known", workload::isIdle);
   }

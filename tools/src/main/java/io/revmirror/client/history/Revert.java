@@ -2,6 +2,7 @@ package io.revmirror.client.history;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.revmirror.client.ReadResult;
 import io.revmirror.client.RejectedException;
 import io.revmirror.client.Snapshot;
 import io.revmirror.client.StoreClient;
@@ -18,6 +19,7 @@ import io.revmirror.client.internal.revert.RevertWriter;
 import io.revmirror.client.internal.sync.ChangeStream;
 import io.revmirror.client.internal.sync.StreamListener;
 import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.cluster.ClusterSelector;
@@ -25,6 +27,7 @@ import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.SystemEnvironment;
 import io.revmirror.protocol.security.TlsConfig;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -238,11 +241,12 @@ public final class Revert implements AutoCloseable {
   }
 
   private void waitUntilCurrent() {
-    long revision = client.readFresh(View::getRevision).revision();
-    while (plan.getRevision() < revision) {
+    ReadResult<List<IndexDefinition>> indexes = client.readFresh(View::listIndexes);
+    while (plan.getRevision() < indexes.revision()) {
       requireOpenStream();
       LockSupport.parkNanos(POLL_INTERVAL_NANOS);
     }
+    plan.skipExpiredRows(indexes.value(), Instant.ofEpochMilli(environment.currentTimeMillis()));
   }
 
   private void requireOpenStream() {

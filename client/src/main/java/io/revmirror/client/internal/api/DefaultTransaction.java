@@ -121,7 +121,8 @@ final class DefaultTransaction extends DefaultView
   public void createIndex(IndexSpec spec) {
     requireNonNull(spec, "spec");
     IndexSpec copy =
-        new IndexSpec(spec.name(), spec.keyPrefix().clone(), spec.fields(), spec.unique());
+        new IndexSpec(
+            spec.name(), spec.keyPrefix().clone(), spec.fields(), spec.unique(), spec.expiring());
     buffer.addIndexWrite(new Write.CreateIndex(copy), spec.name());
   }
 

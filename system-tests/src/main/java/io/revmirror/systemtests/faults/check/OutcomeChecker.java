@@ -24,6 +24,9 @@ final class OutcomeChecker {
       verdict.recordCheck(
           Promise.P14_SCHEMA, rows.satisfiesSchema(), "a row violates its schema", rows);
     }
+    for (Event.ExpiryObservation row : history.getEvents(Event.ExpiryObservation.class)) {
+      verdict.recordCheck(Promise.P15_EXPIRY, row.wasDue(), "a row expired before its time", row);
+    }
     for (Event.ForbiddenRequest request : history.getEvents(Event.ForbiddenRequest.class)) {
       verdict.recordCheck(
           Promise.ACCESS_CONTROL, request.wasDenied(), "a forbidden request succeeded", request);

@@ -144,6 +144,18 @@ public sealed interface Event {
     }
   }
 
+  /**
+   * A row of an expiring index was found absent.
+   *
+   * @param expiryMillis the time of its last saved write
+   * @param clockMillis no earlier than any time that a majority's wall clocks had shown by then
+   */
+  record ExpiryObservation(String key, long expiryMillis, long clockMillis) implements Event {
+    public boolean wasDue() {
+      return expiryMillis <= clockMillis;
+    }
+  }
+
   /** The start of a fault. */
   record FaultStart(long timeNanos) implements Event {}
 

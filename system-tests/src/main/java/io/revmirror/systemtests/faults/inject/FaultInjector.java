@@ -62,6 +62,8 @@ public final class FaultInjector {
   public void injectFaults(List<FaultType> types, int faultCount, Duration faultDelay, long seed)
       throws InterruptedException, ExecutionException {
     Random random = new Random(seed);
+    RuleLoad rules = new RuleLoad(fleet, new Random(seed));
+    List<Future<Boolean>> ruleResults = new ArrayList<>();
     try (ExecutorService nodeThreads =
             Executors.newFixedThreadPool(TargetPool.MAX_CONCURRENT_FAULTS);
         ExecutorService clientThreads =
@@ -88,12 +90,16 @@ public final class FaultInjector {
       }
       Future<Boolean> rebuilds =
           submitTask(catalogThreads, completion, () -> rebuildIndexUntil(completion));
-      for (Callable<Boolean> task : new RuleLoad(fleet, new Random(seed)).createTasks(completion)) {
-        var _ = submitTask(catalogThreads, completion, task);
+      for (Callable<Boolean> task : rules.createTasks(completion)) {
+        ruleResults.add(submitTask(catalogThreads, completion, task));
       }
       try {
         completion.get();
         rebuilds.get();
+        for (Future<Boolean> result : ruleResults) {
+          result.get();
+        }
+        rules.requireExpiryProgress();
       } finally {
         List.of(nodeThreads, clientThreads, catalogThreads).forEach(ExecutorService::shutdownNow);
       }

@@ -28,6 +28,7 @@ public abstract class Invariant {
             new P11CurrentTransactions(),
             new P13Scope(),
             new P14Schema(),
+            new P15Expiry(),
             new CompleteNotifications())
         .forEach(invariant -> invariant.checkHistory(history, model));
   }

@@ -63,6 +63,7 @@ public final class ClientHistory {
   public final List<ScopedListener> scopedListeners = new ArrayList<>();
 
   public final List<Event.SchemaObservation> schemaObservations = new ArrayList<>();
+  public final List<Event.ExpiryObservation> expiryObservations = new ArrayList<>();
 
   /** What processes that had seen a lost commit read or wrote after the rollback. */
   public final List<String> forkAccesses = new ArrayList<>();

@@ -12,6 +12,7 @@ import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.server.service.StoreService;
 import io.revmirror.systemtests.faults.worker.BoundedRows;
+import io.revmirror.systemtests.faults.worker.ExpiringRows;
 import io.revmirror.systemtests.simulation.model.ClientHistory;
 import io.revmirror.systemtests.simulation.model.ItemIndex;
 import io.revmirror.systemtests.simulation.model.ItemQuery;
@@ -26,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Starts applications, and operations on them at random times. */
@@ -43,11 +45,17 @@ public final class Workload {
   private final WriteOperations writes;
   private final ForkWorkload fork;
   private final Keyspaces keyspaces;
+  private final ExpiringRows expiringRows;
   private final Map<Machine, Application> applications = new LinkedHashMap<>();
   private final long meanGapNanos;
   private boolean stopped;
 
-  public Workload(Scheduler scheduler, ClientHistory history, Supplier<List<Endpoint>> endpoints) {
+  public Workload(
+      Scheduler scheduler,
+      ClientHistory history,
+      Supplier<List<Endpoint>> endpoints,
+      LongSupplier majorityClock) {
+    expiringRows = new ExpiringRows("expiring", majorityClock);
     this.scheduler = scheduler;
     this.history = history;
     this.endpoints = endpoints;
@@ -159,6 +167,17 @@ public final class Workload {
     }
   }
 
+  /** Requires that no row remains whose expiry time is before {@code timeMillis}. */
+  public void startExpiryCheck(long timeMillis) {
+    Application application = drawApplication();
+    startWithRetries(
+        application,
+        () ->
+            assertThat(expiringRows.countRowsBefore(application.directClient, timeMillis))
+                .as("overdue rows")
+                .isZero());
+  }
+
   /** Makes every client commit a row that the rollback of all disks will lose. */
   public void startLostCommits() {
     startOnEveryClient((_, client) -> fork.commitLostRow(client));
@@ -239,6 +258,8 @@ public final class Workload {
           () -> ApplicationThread.sleepFor(application.process, scheduler.drawNanos(1, 3000)));
     } else if (scheduler.drawBoolean(0.015)) {
       writes.changeRandomIndex(client);
+    } else if (scheduler.drawBoolean(0.04)) {
+      runExpiryOperation(application);
     } else if (scheduler.drawBoolean(0.1)) {
       runSchemaOperation(application.directClient);
     } else if (scheduler.drawBoolean(0.08)) {
@@ -255,6 +276,20 @@ public final class Workload {
         default -> writes.runTransaction(application, client);
       }
     }
+  }
+
+  private void runExpiryOperation(Application application) {
+    application.directClient.createIndex(expiringRows.getSpec());
+    expiringRows
+        .raceRenewals(
+            application.directClient,
+            scheduler.getRandom(),
+            millis -> ApplicationThread.sleepFor(application.process, MILLISECONDS.toNanos(millis)))
+        .ifPresent(
+            observation -> {
+              SimulationLog.recordEvent("expired row", observation);
+              history.expiryObservations.add(observation);
+            });
   }
 
   private void runSchemaOperation(Client client) {

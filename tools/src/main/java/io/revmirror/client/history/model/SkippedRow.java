@@ -21,7 +21,9 @@ public final class SkippedRow {
      * A later commit removed adjacent rows or index entries, and might have removed this row too if
      * the selected changes had not hidden it.
      */
-    POSSIBLY_REVOKED
+    POSSIBLY_REVOKED,
+    /** An expiring index would delete its earlier value again at once. */
+    EXPIRED
   }
 
   private final byte[] rawKey;

@@ -21,14 +21,17 @@ import io.revmirror.engine.batch.ChangeCursor;
 import io.revmirror.engine.batch.ChangeType;
 import io.revmirror.engine.batch.CommitAuthor;
 import io.revmirror.engine.batch.EtcdDeletion;
+import io.revmirror.engine.extract.ExpiryRule;
 import io.revmirror.engine.model.CommitOrigin;
 import io.revmirror.engine.model.IndexDefinition;
+import io.revmirror.engine.model.IndexState;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.row.RowSlice;
 import io.revmirror.engine.snapshot.SnapshotManifest;
 import io.revmirror.protocol.ErrorCode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
@@ -144,7 +147,7 @@ public final class RevertPlan {
         () ->
             "at revision "
                 + cursor.getRevision()
-                + cursor.getOrigin().map(origin -> " by " + origin.identity()).orElse("");
+                + cursor.getOrigin().map(RevertPlan::describeAuthor).orElse("");
     Supplier<String> description =
         () -> (cursor.isAbsentDeletion() ? "deleted again " : "changed ") + commitDescription.get();
     while (cursor.nextCommit()) {
@@ -209,6 +212,23 @@ public final class RevertPlan {
     detector.applyGap(view.listIndexes());
     revision = view.getRevision();
     historyHash = OptionalLong.empty();
+  }
+
+  /** Skips the rows whose earlier values are due at {@code now}, which would grant for a moment. */
+  public synchronized void skipExpiredRows(List<IndexDefinition> indexes, Instant now) {
+    for (IndexDefinition index : indexes) {
+      if (index.spec().expiring() && index.state() != IndexState.FAILED) {
+        ExpiryRule rule = new ExpiryRule(index.spec());
+        for (RevertedRow row : rowsByKey.values()) {
+          if (row.needsWrite() && row.targetValue != null) {
+            rule.findTime(row.key, row.targetValue)
+                .filter(time -> !time.isAfter(now))
+                .ifPresent(
+                    time -> row.skipRow(SkippedRow.Cause.EXPIRED, "its value expired at " + time));
+          }
+        }
+      }
+    }
   }
 
   /** Counts the rows that still need a write as reverted. */
@@ -338,6 +358,10 @@ public final class RevertPlan {
   }
 
   /** The range may enclose several deletes, or be the job's own last one, so it is no proof. */
+  private static String describeAuthor(CommitOrigin origin) {
+    return origin.isExpiry() ? ": " + origin.reason() : " by " + origin.identity();
+  }
+
   private void applyEtcdDeletion(ChangeCursor cursor) {
     EtcdDeletion deletion = cursor.copyEtcdDeletion();
     // Nobody can have meant to select another author's delete, which has no revision of its own.
