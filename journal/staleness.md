@@ -51,3 +51,17 @@ so a pause of the mirror's own process blames no node.
 ## Cost
 
 Ten probes a second for each mirror, and two clock reads for each `read`; `client-operations.md` has the timings.
+
+## Reads during an outage
+
+An outage of the store stopped every read after 2 s, also a listing that an old answer would serve. `readStale` is the path of `read` with another bound, and reports the age of the probe that confirmed its copy.
+
+| Question | Choice | Against the other option |
+|---|---|---|
+| A setting of the mirror, or a method | A method | One setting would weaken the permission checks of the same process too. |
+| A start from the cache during an outage | Refused | The monotonic clock does not survive a reboot, so the age is unknown, and the last process may have seen a later revision (P5). |
+| A commit of this process that the copy lacks | Refused | It would break P6 exactly when the process has just revoked something. |
+| The store refuses the identity, or has lost a seen commit | Refused until the next confirmation | Testing only the current error would serve again once the store stops. |
+| The barrier | Does not wait | It would take `maxAge` whenever one mirror is cut off. |
+
+The simulation and the fault test check each reported age against the commits that any process had received. `StaleReadTest` has the refusals.

@@ -57,6 +57,15 @@ class LocalClusterTest {
           .until(() -> shell.runLine("get key").path("error").asText().equals("STALE"));
       assertThat(runForError("put key refused")).isEqualTo("NO_QUORUM");
       assertThat(shell.runLine("get key --fresh").get("error").asText()).isEqualTo("NO_QUORUM");
+      JsonNode stale = shell.runLine("get key --max-staleness 3600");
+      assertThat(stale.at("/rows/0/value").asText()).isEqualTo("saved");
+      assertThat(stale.get("staleness_ms").asLong()).isGreaterThan(2000);
+      assertThat(shell.runLine("get key --max-staleness 1.5").get("error").asText())
+          .isEqualTo("STALE");
+      for (String options : List.of("0", "NaN", "60 --fresh", "60 --at-least 2")) {
+        assertThat(shell.runLine("get key --max-staleness " + options).get("message").asText())
+            .startsWith("--max-staleness");
+      }
 
       Files.move(directory.resolve("node-1/data"), directory.resolve("lost-disk"));
       runForJson("cluster start --node 1", "--dir", directory);

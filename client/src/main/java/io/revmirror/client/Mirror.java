@@ -2,6 +2,8 @@ package io.revmirror.client;
 
 import java.time.Duration;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An indexed copy of the store, or of {@linkplain MirrorBuilder#keyspaces some keyspaces}, in this
@@ -28,6 +30,18 @@ public interface Mirror extends Client {
    * @throws UnavailableException if it does not within {@code timeout}; the mirror keeps trying
    */
   void waitUntilReady(Duration timeout);
+
+  /**
+   * Like {@link #read}, with {@code maxAge} instead of 2 s as the bound, so that it continues while
+   * the store is down. {@link #waitForPropagation} does not cover it: it can return a permission
+   * that was revoked up to {@code maxAge} ago.
+   *
+   * @throws UnavailableException if the copy could be older than {@code maxAge} when {@code reader}
+   *     returns, lacks a revision that this process has seen, or is being loaded, or if the store
+   *     has refused this mirror's identity
+   */
+  <T extends @Nullable Object> StaleReadResult<T> readStale(
+      Duration maxAge, Function<View, T> reader);
 
   /**
    * Calls {@link ChangeListener#onReload} once the mirror is ready, also if it already is, and then

@@ -39,7 +39,7 @@ abstract class ReadCommand extends Subcommand {
   abstract void readRows(View view, Consumer<Row<byte[]>> action);
 
   @Override
-  protected final void run() throws IOException {
+  protected void run() throws IOException {
     ShutdownDelay.markReadOnly();
     // A process never reads below a revision it has seen, so these calls bound the snapshot.
     if (isFresh) {
@@ -105,7 +105,7 @@ abstract class ReadCommand extends Subcommand {
     }
   }
 
-  private static String formatRow(Row<byte[]> row) {
+  static String formatRow(Row<byte[]> row) {
     return TerminalText.formatBytes(row.rawKey()) + "\t" + TerminalText.formatBytes(row.value());
   }
 

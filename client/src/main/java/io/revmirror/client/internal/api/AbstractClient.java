@@ -246,7 +246,7 @@ abstract class AbstractClient implements Client {
     supervisor.close();
   }
 
-  private ReadBackend getBackend() {
+  final ReadBackend getBackend() {
     return getComponents().backend();
   }
 
@@ -292,7 +292,7 @@ abstract class AbstractClient implements Client {
                     .value());
   }
 
-  private long waitForMinRevision(long minRevision) {
+  final long waitForMinRevision(long minRevision) {
     TransactionScope.requireOutsideBody();
     long revision = Math.max(minRevision, getBackend().getMinReadRevision());
     if (getBackend().isBehind(revision)) {
@@ -304,7 +304,13 @@ abstract class AbstractClient implements Client {
   /** {@code minRevision} is at least the caller's {@code requestedRevision}. */
   private <T extends @Nullable Object> ReadResult<T> runReader(
       long requestedRevision, long minRevision, Function<View, T> reader) {
-    try (SourceView view = getBackend().openView(minRevision, requestedRevision)) {
+    return runReader(getBackend().openView(minRevision, requestedRevision), reader);
+  }
+
+  /** Closes {@code view}. */
+  static <T extends @Nullable Object> ReadResult<T> runReader(
+      SourceView view, Function<View, T> reader) {
+    try (view) {
       T value;
       try {
         value = reader.apply(new DefaultView(view));

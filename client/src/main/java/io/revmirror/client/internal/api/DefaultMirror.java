@@ -6,10 +6,15 @@ import io.revmirror.client.ChangeListener;
 import io.revmirror.client.ListenerRegistration;
 import io.revmirror.client.Mirror;
 import io.revmirror.client.MirrorStatistics;
+import io.revmirror.client.ReadResult;
+import io.revmirror.client.StaleReadResult;
 import io.revmirror.client.TransactionTrace;
 import io.revmirror.client.UnavailableException;
+import io.revmirror.client.View;
 import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.Futures;
+import io.revmirror.client.internal.replica.ReplicaBackend;
+import io.revmirror.client.internal.replica.ReplicaView;
 import io.revmirror.client.internal.support.Timeouts;
 import io.revmirror.client.internal.sync.MirrorSync;
 import io.revmirror.client.internal.sync.RetainedState;
@@ -18,6 +23,7 @@ import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +48,17 @@ final class DefaultMirror extends AbstractClient implements Mirror {
   @Override
   public void waitUntilReady(Duration timeout) {
     Futures.joinFuture(getSync().waitUntilFresh(Timeouts.toTimeoutNanos("timeout", timeout)));
+  }
+
+  @Override
+  public <T extends @Nullable Object> StaleReadResult<T> readStale(
+      Duration maxAge, Function<View, T> reader) {
+    long maxAgeNanos = Timeouts.toTimeoutNanos("maxAge", maxAge);
+    long minRevision = waitForMinRevision(0);
+    ReplicaBackend backend = (ReplicaBackend) getBackend();
+    ReplicaView view = backend.openReplicaView(minRevision, 0, maxAgeNanos);
+    ReadResult<T> result = runReader(backend.limitToScope(view), reader);
+    return new StaleReadResult<>(result.value(), result.revision(), view.getCheckedStaleness());
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.UnavailableException;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.protocol.ErrorCode;
+import java.math.BigDecimal;
 
 /** The bound of P8, which holds on every client and however a callback ends. */
 public final class StalenessBound {
@@ -14,10 +15,16 @@ public final class StalenessBound {
   private StalenessBound() {}
 
   public static RevmirrorException createStaleFailure(long viewRevision) {
+    return createStaleFailure(viewRevision, MAX_STALENESS_NANOS);
+  }
+
+  public static RevmirrorException createStaleFailure(long viewRevision, long maxAgeNanos) {
     return Failures.fromCode(
         ErrorCode.STALE,
-        "revision %d could be more than 2 s stale at the end of the read; use pinSnapshot for long reads"
-            .formatted(viewRevision));
+        "revision %d could be more than %s s stale at the end of the read; use pinSnapshot for long reads"
+            .formatted(
+                viewRevision,
+                BigDecimal.valueOf(maxAgeNanos, 9).stripTrailingZeros().toPlainString()));
   }
 
   /**

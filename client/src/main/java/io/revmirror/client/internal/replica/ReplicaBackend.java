@@ -110,6 +110,17 @@ public final class ReplicaBackend implements ReadBackend {
 
   @Override
   public SourceView openView(long minRevision, long requestedRevision) {
+    return limitToScope(
+        openReplicaView(minRevision, requestedRevision, StalenessBound.MAX_STALENESS_NANOS));
+  }
+
+  /** Returns the view that a reader may use. */
+  public SourceView limitToScope(ReplicaView view) {
+    return scopeCheck == null ? view : new ScopedView(view, scopeCheck);
+  }
+
+  /** Like {@link #openView}, with another bound. Pass the result to {@link #limitToScope}. */
+  public ReplicaView openReplicaView(long minRevision, long requestedRevision, long maxAgeNanos) {
     // The confirmation is loaded before the view is opened, so the view includes its revision.
     Confirmation confirmation = replica.getConfirmation();
     long nowNanos = context.getNanoTime();
@@ -118,7 +129,9 @@ public final class ReplicaBackend implements ReadBackend {
       confirmation = replica.getConfirmation();
       nowNanos = context.getNanoTime();
     }
-    if (confirmation == null || !confirmation.isFreshAt(nowNanos)) {
+    if (confirmation == null
+        || nowNanos - confirmation.probeSentNanos() > maxAgeNanos
+        || (!confirmation.isFreshAt(nowNanos) && waiters.isRefusedSince(confirmation))) {
       throw waiters.createRefusal();
     }
     EngineView view;
@@ -140,8 +153,7 @@ public final class ReplicaBackend implements ReadBackend {
       throw e;
     }
     cluster.raiseMinReadRevision(revision);
-    SourceView unchecked = new ReplicaView(this, view, confirmation);
-    return scopeCheck == null ? unchecked : new ScopedView(unchecked, scopeCheck);
+    return new ReplicaView(this, view, confirmation, maxAgeNanos);
   }
 
   @Override
@@ -153,11 +165,15 @@ public final class ReplicaBackend implements ReadBackend {
     return requireNonNull(cluster.getClusterId());
   }
 
-  void checkStaleness(Confirmation captured, long viewRevision) {
+  /**
+   * Returns an upper bound of the view's staleness, or throws if that exceeds {@code maxAgeNanos}.
+   */
+  long checkStaleness(Confirmation captured, long viewRevision, long maxAgeNanos) {
     long nowNanos = context.getNanoTime();
-    if (!captured.isFreshAt(nowNanos)) {
-      checkNewerConfirmation(captured, viewRevision, nowNanos);
-    }
+    long ageNanos = nowNanos - captured.probeSentNanos();
+    return ageNanos <= maxAgeNanos
+        ? ageNanos
+        : checkNewerConfirmation(captured, viewRevision, maxAgeNanos);
   }
 
   /**
@@ -172,14 +188,17 @@ public final class ReplicaBackend implements ReadBackend {
   }
 
   /** A later probe confirms a view only if the view includes the revision of that probe. */
-  private void checkNewerConfirmation(Confirmation captured, long viewRevision, long nowNanos) {
+  private long checkNewerConfirmation(Confirmation captured, long viewRevision, long maxAgeNanos) {
     Confirmation latest = replica.getConfirmation();
-    if (latest == null
-        || !latest.engine().equals(captured.engine())
-        || latest.revision() > viewRevision
-        || !latest.isFreshAt(nowNanos)) {
-      throw StalenessBound.createStaleFailure(viewRevision);
+    if (latest != null
+        && latest.engine().equals(captured.engine())
+        && latest.revision() <= viewRevision) {
+      long ageNanos = context.getNanoTime() - latest.probeSentNanos();
+      if (ageNanos <= maxAgeNanos) {
+        return ageNanos;
+      }
     }
+    throw StalenessBound.createStaleFailure(viewRevision, maxAgeNanos);
   }
 
   private static RevmirrorException createBehindFailure(long revision, long minRevision) {

@@ -47,6 +47,9 @@ public final class ReplicaWaiters {
   private @Nullable RpcConnection leader;
   private volatile String syncProblem = "";
 
+  /** The last confirmation before the store refused this mirror's identity or history. */
+  private volatile @Nullable Confirmation refusedConfirmation;
+
   /**
    * {@code probeRequester} returns the sequence of a probe that has yet to be sent. {@code
    * waitObserver} receives each wait for a revision.
@@ -130,6 +133,11 @@ public final class ReplicaWaiters {
         .exceptionally(_ -> null);
   }
 
+  /** Such a refusal is no outage, so it ends stale reads until the next confirmation. */
+  boolean isRefusedSince(Confirmation confirmation) {
+    return confirmation.equals(refusedConfirmation);
+  }
+
   /** Returns why the mirror serves no read now. */
   RevmirrorException createRefusal() {
     if (context.isClosed()) {
@@ -166,19 +174,18 @@ public final class ReplicaWaiters {
   }
 
   private void expireWaiters() {
+    boolean isRefused =
+        cluster.findAccessFailure() != null || cluster.findHistoryMismatch() != null;
+    if (isRefused) {
+      refusedConfirmation = replica.getConfirmation();
+    }
     Predicate<Waiter> isExpired =
         waiter -> context.isClosed() || context.hasPassed(waiter.deadlineNanos());
     for (Waiter waiter :
         removeWaiters(revisionWaiters, isExpired.or(waiter -> !isBehind(waiter.target())))) {
       waiter.future().complete(null);
     }
-    for (Waiter waiter :
-        removeWaiters(
-            freshnessWaiters,
-            isExpired.or(
-                _ ->
-                    cluster.findAccessFailure() != null
-                        || cluster.findHistoryMismatch() != null))) {
+    for (Waiter waiter : removeWaiters(freshnessWaiters, isExpired.or(_ -> isRefused))) {
       boolean isLeaderless = !context.isClosed() && cluster.getLeader() == null;
       waiter
           .future()

@@ -108,8 +108,10 @@ final class RealTimeChecker {
     }
     RevisionTimeline propagated = new RevisionTimeline(barriers);
     for (Event.Read read : reads) {
-      checkMinRevision(
-          Promise.P10_REVOCATION_BARRIER, read, propagated.getRevisionBefore(read.startNanos()));
+      if (read.mode() != ReadMode.STALE) {
+        checkMinRevision(
+            Promise.P10_REVOCATION_BARRIER, read, propagated.getRevisionBefore(read.startNanos()));
+      }
     }
   }
 

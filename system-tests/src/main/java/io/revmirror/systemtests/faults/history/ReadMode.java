@@ -9,6 +9,11 @@ public enum ReadMode {
   FRESH,
   AT_LEAST,
   PINNED,
+
+  /**
+   * {@code readStale}. Its {@code validAtNanos} is 2 s after the time that it reported as current.
+   */
+  STALE,
   /** The last run of a transaction body that wrote nothing or threw. */
   TRANSACTION
 }

@@ -73,6 +73,7 @@ final class JavaWorkload implements Workload {
       load.add(createReads(400, seeds, ReadMode.DEFAULT, Duration.ZERO));
       load.add(createReads(40, seeds, ReadMode.DEFAULT, SLOW_READ_DELAY));
       load.add(createReads(20, seeds, ReadMode.AT_LEAST, Duration.ZERO));
+      load.add(createReads(20, seeds, ReadMode.STALE, Duration.ZERO));
       load.add(new LoadGenerator(5, seeds.nextLong(), _ -> checkDigest(mirror)));
     }
     return load;

@@ -5,6 +5,7 @@ import io.revmirror.client.CommitResult;
 import io.revmirror.client.Mirror;
 import io.revmirror.client.ReadResult;
 import io.revmirror.client.Snapshot;
+import io.revmirror.client.StaleReadResult;
 import io.revmirror.client.Transaction;
 import io.revmirror.client.UnavailableException;
 import io.revmirror.client.View;
@@ -101,6 +102,7 @@ final class ReadRecorder {
             case DEFAULT -> client.read(callback);
             case FRESH -> client.readFresh(callback);
             case AT_LEAST -> client.readAtLeast(minRevision, callback);
+            case STALE -> readStale(callback);
             case PINNED -> readPinned(callback, startNanos);
             case TRANSACTION -> readInTransaction(callback);
           };
@@ -120,6 +122,15 @@ final class ReadRecorder {
       history.appendFailure(mode.name(), e.getCode().name());
       return false;
     }
+  }
+
+  private ReadResult<CallbackResult> readStale(Function<View, CallbackResult> callback) {
+    StaleReadResult<CallbackResult> result =
+        ((Mirror) client).readStale(Duration.ofMinutes(1), callback);
+    long validAtNanos =
+        result.value().validAtNanos() + Duration.ofSeconds(2).minus(result.staleness()).toNanos();
+    return new ReadResult<>(
+        new CallbackResult(result.value().observations(), validAtNanos), result.revision());
   }
 
   /**

@@ -8,6 +8,7 @@ final class P10RevocationBarrier extends RevisionOrder {
   boolean mustInclude(ClientHistory.Call earlier, ClientHistory.Call later) {
     return earlier.kind() == ClientHistory.CallKind.BARRIER
         && isRead(later)
+        && later.kind() != ClientHistory.CallKind.STALE_READ
         && earlier.endNanos() <= later.startNanos();
   }
 }

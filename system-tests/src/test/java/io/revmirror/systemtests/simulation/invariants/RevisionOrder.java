@@ -22,7 +22,9 @@ abstract class RevisionOrder extends Invariant {
   }
 
   static boolean isRead(Call call) {
-    return call.kind() == CallKind.READ || call.kind() == CallKind.FRESH_READ;
+    return call.kind() == CallKind.READ
+        || call.kind() == CallKind.FRESH_READ
+        || call.kind() == CallKind.STALE_READ;
   }
 
   static boolean isLaterReadOnSameHost(Call earlier, Call later) {

@@ -13,6 +13,7 @@ public final class ClientHistory {
   public enum CallKind {
     READ,
     FRESH_READ,
+    STALE_READ,
     COMMIT,
     UNCOMMITTED_TRANSACTION,
     RESOLUTION,

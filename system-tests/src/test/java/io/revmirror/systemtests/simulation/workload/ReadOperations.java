@@ -7,6 +7,7 @@ import io.revmirror.client.Mirror;
 import io.revmirror.client.ReadResult;
 import io.revmirror.client.Row;
 import io.revmirror.client.Snapshot;
+import io.revmirror.client.StaleReadResult;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.View;
 import io.revmirror.client.internal.Futures;
@@ -18,6 +19,7 @@ import io.revmirror.systemtests.simulation.model.ViewRecord;
 import io.revmirror.testkit.ApplicationThread;
 import io.revmirror.testkit.Scheduler;
 import io.revmirror.testkit.SimulationLog;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 
@@ -49,6 +51,23 @@ final class ReadOperations {
             scheduler.drawBoolean(0.5) || client instanceof StoreClient
                 ? client.readFresh(reader)
                 : Futures.joinFuture(client.readFreshAsync(reader)));
+  }
+
+  /** The reported staleness is checked as the 2 s of a default read that ends that much later. */
+  void readStale(Application application, Mirror mirror) {
+    Duration maxAge = Duration.ofNanos(scheduler.drawNanos(100, 30_000));
+    runRead(
+        application,
+        mirror,
+        CallKind.STALE_READ,
+        generator.drawQueries(1),
+        reader -> {
+          StaleReadResult<Long> result = mirror.readStale(maxAge, reader);
+          assertThat(result.staleness()).as("staleness").isBetween(Duration.ZERO, maxAge);
+          return new ReadResult<>(
+              result.value() + Duration.ofSeconds(2).minus(result.staleness()).toNanos(),
+              result.revision());
+        });
   }
 
   /** Reads at least the revision that the latest call of any process returned. */
@@ -94,7 +113,7 @@ final class ReadOperations {
     ReadResult<Long> result =
         readMethod.apply(
             view -> {
-              if (kind == CallKind.READ && scheduler.drawBoolean(SLOW_READER_PROBABILITY)) {
+              if (kind != CallKind.FRESH_READ && scheduler.drawBoolean(SLOW_READER_PROBABILITY)) {
                 history.views.add(application.runQueries(client, view, queries));
                 ApplicationThread.sleepFor(application.process, scheduler.drawNanos(100, 4000));
               }

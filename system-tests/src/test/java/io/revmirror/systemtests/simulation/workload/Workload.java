@@ -265,7 +265,7 @@ public final class Workload {
     } else if (scheduler.drawBoolean(0.08)) {
       runRevocation(application, client);
     } else {
-      switch (scheduler.getRandom().nextInt(18)) {
+      switch (scheduler.getRandom().nextInt(19)) {
         case 0 -> writes.resolveRandomId(application, client);
         case 1 -> reads.readAtLeast(application, client);
         case 2 -> reads.readPinnedSnapshot(application, client);
@@ -273,6 +273,9 @@ public final class Workload {
         case 5, 6 -> reads.readDefault(application, client);
         case 7 -> writes.commitWithoutChanges(application, client);
         case 8, 9 -> writes.runUncommittedTransaction(application, client);
+        case 18 ->
+            reads.readStale(
+                application, client instanceof Mirror mirror ? mirror : application.mirror);
         default -> writes.runTransaction(application, client);
       }
     }
