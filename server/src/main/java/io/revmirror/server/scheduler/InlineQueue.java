@@ -14,9 +14,9 @@ final class InlineQueue extends OperationQueue<Operation> {
   private static final long QUANTUM_NANOS = MICROSECONDS.toNanos(50);
 
   /** The cost that all clients together may commit in a round, whatever the pacer's rate. */
-  private static final long UNPACED_COST_NANOS = 2 * Pacer.ROUND_NANOS;
+  private static final long UNPACED_COST_NANOS = 3 * Pacer.ROUND_NANOS;
 
-  private static final int MIN_CLIENT_COUNT = 10;
+  private static final int MIN_CLIENT_COUNT = 12;
 
   private final OperationScheduler scheduler;
   private final Committer committer;

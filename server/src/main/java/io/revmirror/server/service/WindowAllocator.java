@@ -9,10 +9,10 @@ import java.util.Set;
 /**
  * Divides a fixed number of transactions among the busy clients. That bounds every queue between a
  * body and its visibility, wherever the bottleneck is, and with it the age of reads. The size does
- * not depend on any measured delay, so it cannot oscillate. Thread-safe.
+ * not depend on any measured delay. A client may use less of it. Thread-safe.
  */
 final class WindowAllocator {
-  /** Enough for 100,000 transactions a second at a latency of 10 ms, after rounding down. */
+  /** Enough for 160,000 transactions a second at a latency of 10 ms, after rounding down. */
   private static final int TOTAL_SIZE = 2048;
 
   private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(250);
@@ -21,7 +21,7 @@ final class WindowAllocator {
   private int previousBusyCount;
   private long interval;
 
-  /** Returns the size of each client's window, a power of two so that it rarely changes. */
+  /** Returns the size of each client's window, rounded to three bits so that it rarely changes. */
   synchronized int allocateWindow(long busyClientId, long nowNanos) {
     long currentInterval = Math.floorDiv(nowNanos, INTERVAL_NANOS);
     if (busyClientIds.isEmpty() || currentInterval > interval) {
@@ -31,6 +31,7 @@ final class WindowAllocator {
     }
     busyClientIds.add(busyClientId);
     int share = TOTAL_SIZE / Math.max(previousBusyCount, busyClientIds.size());
-    return Math.clamp(Integer.highestOneBit(share), CommitWindow.MIN_SIZE, CommitWindow.MAX_SIZE);
+    int step = Math.max(1, Integer.highestOneBit(share) / 4);
+    return Math.clamp(share - share % step, CommitWindow.MIN_SIZE, CommitWindow.MAX_SIZE);
   }
 }

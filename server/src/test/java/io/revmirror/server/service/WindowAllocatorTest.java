@@ -11,7 +11,7 @@ class WindowAllocatorTest {
   private final WindowAllocator allocator = new WindowAllocator();
 
   @ParameterizedTest
-  @CsvSource({"1, 512", "8, 256", "60, 32", "300, 16"})
+  @CsvSource({"1, 512", "8, 256", "9, 224", "41, 48", "60, 32", "300, 16"})
   void busyClientsShareOneTotal(int clientCount, int expectedSize) {
     addBusyClients(clientCount);
 
