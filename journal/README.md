@@ -82,6 +82,7 @@ the performance targets, which are [under Measurements](#measurements).
 
 - [client-window](client-window.md): Transactions wait before their body for a window, whose fixed total the leader divides among its busy clients.
 - [burst-admission](burst-admission.md): A trace of the collapsing burst. Clients size their windows by latency, and nothing is refused before a call has waited in vain.
+- [lock-order](lock-order.md): In a model, shared retry locks gain at most 3% and a work-conserving order 7%, so neither is built.
 - [background-rate](background-rate.md): One rate paces bulk traffic by the delay that it adds to ordinary commits.
 - [flow-control](flow-control.md): Schedule requests by counted cost, and evaluate expensive ones off the consensus thread.
 - [heavy-clients](heavy-clients.md): Validate large read sets off the consensus thread, and let clients send fewer commits to an overloaded leader.
