@@ -1,0 +1,99 @@
+import io.revmirror.client.Mirror;
+import io.revmirror.client.MirrorBuilder;
+import io.revmirror.client.StoreClient;
+import io.revmirror.client.Table;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Writes to, or mirrors, the store of {@code load-keyspaces}. Compile it against the {@code lib}
+ * directory of an installation.
+ *
+ * <pre>
+ * KeyspaceDriver ENDPOINT write COMMITS_PER_SECOND SECONDS ROWS_PER_COMMIT
+ * KeyspaceDriver ENDPOINT mirror SECONDS [PREFIX...]
+ * </pre>
+ */
+public final class KeyspaceDriver {
+  private static final Table<String> ROWS = Table.ofStrings("");
+  private static final int MAX_PENDING_COMMITS = 256;
+
+  public static void main(String[] arguments) throws InterruptedException {
+    if (arguments[1].equals("write")) {
+      writeRows(
+          arguments[0],
+          Integer.parseInt(arguments[2]),
+          Integer.parseInt(arguments[3]),
+          Integer.parseInt(arguments[4]));
+    } else {
+      measureMirror(
+          arguments[0],
+          Integer.parseInt(arguments[2]),
+          Arrays.copyOfRange(arguments, 3, arguments.length));
+    }
+  }
+
+  private static void writeRows(String endpoint, int rate, int seconds, int rowsPerCommit) {
+    SplittableRandom random = new SplittableRandom();
+    Semaphore permits = new Semaphore(MAX_PENDING_COMMITS);
+    try (StoreClient client = StoreClient.builder().endpoints(endpoint).connect()) {
+      long startNanos = System.nanoTime();
+      for (long index = 0; index < (long) rate * seconds; index++) {
+        LockSupport.parkNanos(startNanos + index * 1_000_000_000 / rate - System.nanoTime());
+        permits.acquireUninterruptibly();
+        long seed = random.nextLong();
+        client
+            .transactAsync(
+                transaction -> {
+                  SplittableRandom rows = new SplittableRandom(seed);
+                  for (int count = 0; count < rowsPerCommit; count++) {
+                    String key = "t%02d/%09d".formatted(rows.nextInt(50), rows.nextInt(400_000));
+                    transaction.put(ROWS, key, createValue(key, rows));
+                  }
+                  return null;
+                })
+            .whenComplete((_, _) -> permits.release());
+      }
+      permits.acquireUninterruptibly(MAX_PENDING_COMMITS);
+      System.out.printf("wrote for %.1f s%n", (System.nanoTime() - startNanos) / 1e9);
+    }
+  }
+
+  private static String createValue(String key, SplittableRandom random) {
+    return "{\"id\":\"%s\",\"owner\":\"owner-%07d\",\"serial\":\"%016x\",\"model\":\"gateway-7\",\"state\":\"active\",\"year\":2020}"
+        .formatted(key, random.nextInt(40_000), random.nextLong());
+  }
+
+  private static void measureMirror(String endpoint, int seconds, String[] prefixes)
+      throws InterruptedException {
+    long startNanos = System.nanoTime();
+    MirrorBuilder builder =
+        Mirror.builder().endpoints(endpoint).connectTimeout(Duration.ofMinutes(5));
+    try (Mirror mirror = (prefixes.length == 0 ? builder : builder.keyspaces(prefixes)).connect()) {
+      String prefix = prefixes.length == 0 ? "" : prefixes[0];
+      long rowCount = mirror.read(view -> view.count(ROWS.selectPrefix(prefix))).value();
+      System.out.printf(
+          "%d rows: serving after %.2f s (%.2f s since launch, %.2f CPU s), %.1f MB downloaded, %.1f MB of memory%n",
+          rowCount,
+          (System.nanoTime() - startNanos) / 1e9,
+          ManagementFactory.getRuntimeMXBean().getUptime() / 1e3,
+          getCpuSeconds(),
+          mirror.getStatistics().snapshotBytes() / 1e6,
+          mirror.getStatistics().memoryBytes() / 1e6);
+      for (int elapsed = 0; elapsed < seconds; elapsed += 20) {
+        double cpuSeconds = getCpuSeconds();
+        Thread.sleep(20_000);
+        System.out.printf(
+            "%.4f cores, %s%n", (getCpuSeconds() - cpuSeconds) / 20, mirror.getStatistics());
+      }
+    }
+  }
+
+  private static double getCpuSeconds() {
+    return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos() / 1e9;
+  }
+}
