@@ -1,5 +1,6 @@
 package io.revmirror.systemtests.client;
 
+import io.revmirror.protocol.security.TlsConfig;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.commit.CommitRequest;
@@ -25,8 +26,12 @@ final class InterceptedEnvironment extends ForwardingEnvironment {
   private final AtomicLong clockOffsetNanos = new AtomicLong();
 
   InterceptedEnvironment() {
-    super(SystemEnvironment.create(null));
-  }
+ this(null);
+}
+
+InterceptedEnvironment(TlsConfig tls) {
+ super(SystemEnvironment.create(tls));
+}
 
   /** A null result drops the message and closes its connection. */
   void setInterceptor(UnaryOperator<Message> newInterceptor) {
@@ -45,7 +50,7 @@ final class InterceptedEnvironment extends ForwardingEnvironment {
 
   @Override
   public Connection connect(Endpoint endpoint, EventLoop loop, ConnectionHandler handler) {
-    Connection connection = connectWithInterceptor(endpoint, loop, handler);
+    Connection connection = super.connect(endpoint, loop, addInterceptor(handler));
     return (Connection)
         Proxy.newProxyInstance(
             Connection.class.getClassLoader(),
@@ -58,11 +63,12 @@ final class InterceptedEnvironment extends ForwardingEnvironment {
                     : method.invoke(connection, arguments));
   }
 
-  private Connection connectWithInterceptor(
-      Endpoint endpoint, EventLoop loop, ConnectionHandler handler) {
-    return super.connect(
-        endpoint,
-        loop,
+  @Override
+public Connection connectToMirror(Endpoint endpoint, EventLoop loop, ConnectionHandler handler) {
+ return super.connectToMirror(endpoint, loop, addInterceptor(handler));
+}
+
+private ConnectionHandler addInterceptor(ConnectionHandler handler) { return 
         new ConnectionHandler() {
           private boolean hasDropped;
 
@@ -79,9 +85,7 @@ final class InterceptedEnvironment extends ForwardingEnvironment {
 
           @Override
           public void onClose(Connection connection, Throwable cause) {
-            handler.onClose(connection, cause);
-          }
-        });
+            handler.onClose(connection, cause); } };
   }
 
   @Override

@@ -1,0 +1,334 @@
+package io.revmirror.systemtests.client;
+
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.concurrent.CompletableFuture;
+import static io.revmirror.systemtests.client.ClientFixture.TEXT;
+import static io.revmirror.systemtests.client.ClientFixture.TIMEOUT;
+import static io.revmirror.systemtests.client.ClientFixture.assertFailsWith;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.github.luben.zstd.Zstd;
+import io.revmirror.cli.certs.CertificateAuthority;
+import io.revmirror.client.ClientBuilder;
+import io.revmirror.client.Keyspace;
+import io.revmirror.client.Mirror;
+import io.revmirror.client.MirrorBuilder;
+import io.revmirror.client.RevisionFloor;
+import io.revmirror.client.StoreClient;
+import io.revmirror.client.TransactionOptions;
+import io.revmirror.client.View;
+import io.revmirror.client.internal.api.DefaultClientProvider;
+import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.engine.model.IndexField;
+import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.engine.model.Scope;
+import io.revmirror.engine.snapshot.ChunkDescriptor;
+import io.revmirror.engine.snapshot.SnapshotManifest;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Failure;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.cluster.Hello;
+import io.revmirror.protocol.read.Probe;
+import io.revmirror.protocol.rpc.RpcConnection;
+import io.revmirror.protocol.rpc.RpcException;
+import io.revmirror.protocol.rpc.RpcListener;
+import io.revmirror.protocol.runtime.SystemEnvironment;
+import io.revmirror.protocol.security.Identity;
+import io.revmirror.protocol.security.Role;
+import io.revmirror.protocol.security.TlsConfig;
+import io.revmirror.protocol.snapshot.AttachmentRequest;
+import io.revmirror.protocol.snapshot.ChunkReply;
+import io.revmirror.protocol.snapshot.ChunkRequest;
+import io.revmirror.protocol.snapshot.ManifestReply;
+import io.revmirror.protocol.snapshot.ManifestRequest;
+import io.revmirror.protocol.stream.CompressedBatchFrame;
+import io.revmirror.protocol.stream.FetchReply;
+import io.revmirror.protocol.stream.FetchRequest;
+import io.revmirror.protocol.stream.Subscribe;
+import io.revmirror.server.embedded.EmbeddedCluster;
+import io.revmirror.server.stream.ChangeFeed;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Captures every message that a certificate for {@code app/} receives. Each other key, value,
+ * index, keyspace, identity and reason contains {@link #SECRET}.
+ */
+class KeyspaceIsolationTest {
+  private static final String SECRET = "SECRET";
+  private static final String KEYSPACE = "app/own/";
+  private static final Scope SCOPE = Scope.of(KEYSPACE);
+  private static final List<String> SECRET_PREFIXES =
+      List.of(SECRET + "/", "ap" + SECRET + "/", "z" + SECRET + "/");
+
+  @TempDir Path directory;
+  private final Queue<Message> receivedMessages = new ConcurrentLinkedQueue<>();
+  private final List<AutoCloseable> resources = new ArrayList<>();
+  private final List<Long> secretNumbers = new ArrayList<>();
+  private EmbeddedCluster cluster;
+  private TlsConfig adminTls;
+  private InterceptedEnvironment appEnvironment;
+  private StoreClient admin;
+  private StoreClient secretWriter;
+  private int writeCount;
+
+  @BeforeEach
+  void startCluster() throws Exception {
+    CertificateAuthority authority = CertificateAuthority.create(directory.resolve("certs"));
+    TlsConfig nodeTls = issueCertificate(authority, "node", Role.NODE);
+    adminTls = issueCertificate(authority, "admin", Role.ADMIN);
+    cluster = addResource(EmbeddedCluster.start(directory, 3, nodeTls, UnaryOperator.identity()));
+    cluster.waitUntilReady();
+    appEnvironment =
+        addResource(
+            new InterceptedEnvironment(issueCertificate(authority, "app", Role.WRITER, "app/")));
+    appEnvironment.setInterceptor(message -> receivedMessages.add(message) ? message : null);
+    admin = addResource(configureBuilder(StoreClient.builder()).tls(adminTls).connect());
+    TlsConfig secretTls = issueCertificate(authority, SECRET, Role.ADMIN);
+    secretWriter = addResource(configureBuilder(StoreClient.builder()).tls(secretTls).connect());
+
+    createIndex(admin, IndexSpec.of("own", KEYSPACE, IndexField.ofJson("/name")));
+    createIndex(secretWriter, IndexSpec.of(SECRET, SECRET + "/", IndexField.ofJson("/name")));
+    writeRows(20);
+    // An upgraded cluster is a precondition, which a new one meets shortly after its start.
+    await().atMost(TIMEOUT).ignoreExceptions().until(() -> admin.createKeyspace(KEYSPACE) != null);
+    secretWriter.createKeyspace(SECRET + "/");
+    secretWriter.waitForKeyspace(SECRET + "/", TIMEOUT);
+  }
+
+  @AfterEach
+  void closeResources() throws Exception {
+    for (AutoCloseable resource : resources.reversed()) {
+      resource.close();
+    }
+  }
+
+  @Test
+  void partialMirrorReceivesNothingOfOtherRows() throws IOException {
+    Mirror fullPeer =
+        addResource(
+            configureBuilder(Mirror.builder())
+                .tls(adminTls)
+                .peerListenAddress("127.0.0.1:0")
+                .connect());
+    writeRows(5);
+    Mirror mirror =
+        addResource(
+            createAppBuilder().keyspaces(KEYSPACE).peerListenAddress("127.0.0.1:0").connect());
+    createIndex(secretWriter, IndexSpec.of(SECRET + "-wide", "", IndexField.ofJson("/name")));
+    createIndex(
+        secretWriter, IndexSpec.of("unique", "", IndexField.ofJson("/id")).asUnique());
+    writeRows(60);
+    secretWriter.put(TEXT, SECRET + "/unique", "{\"id\":\"taken\"}");
+    assertFailsWith(
+        ErrorCode.UNIQUE_VIOLATION, () -> mirror.put(TEXT, KEYSPACE + "x", "{\"id\":\"taken\"}"));
+    commitAfterConflict(mirror);
+    mirror.put(TEXT, "app/unmirrored", "{}");
+    secretWriter.dropIndex(SECRET + "-wide");
+    secretWriter.dropIndex(SECRET);
+    secretWriter.deletePrefix(TEXT.toRawKey("z" + SECRET));
+    admin.deletePrefix(TEXT.toRawKey("ap"));
+    cluster.stopNode(mirror.getStatistics().sourceNodeId());
+    cluster.waitUntilReady();
+    long revision = admin.put(TEXT, KEYSPACE + "last", "{}").revision();
+
+    assertThat(mirror.readAtLeast(revision, view -> view.count(TEXT.selectPrefix(KEYSPACE))).value())
+        .isEqualTo(1);
+    assertThat(mirror.listKeyspaces().value()).map(Keyspace::prefix).containsExactly(KEYSPACE);
+    assertThat(mirror.getStatistics().digestMismatchCount()).isZero();
+    assertThat(fullPeer.readFresh(View::getRevision).value()).isEqualTo(revision);
+    assertThat(receivedMessages)
+        .hasAtLeastOneElementOfType(ChunkReply.class)
+        .hasAtLeastOneElementOfType(CompressedBatchFrame.class);
+    assertNoSecretReceived();
+  }
+
+  @Test
+  void requestsBeyondTheCertificateAreDenied() {
+    long revision = writeRows(3);
+    RpcConnection connection =
+        RpcConnection.connect(
+                appEnvironment.getNetwork(),
+                appEnvironment.createEventLoop("raw-client"),
+                cluster.getEndpoints().get(cluster.waitUntilReady() - 1),
+                Hello.forClient(null, ""),
+                TIMEOUT.toNanos(),
+                RpcListener.NONE)
+            .join();
+    for (Scope scope : List.of(Scope.ALL, Scope.of("ap"), Scope.of(KEYSPACE, SECRET + "/"))) {
+      for (Message request :
+          List.of(
+              new Subscribe(revision - 1, 0, Subscribe.Mode.WATCH, scope),
+              new FetchRequest(revision - 1, scope),
+              new Probe(0, "", 0, 0, 0, scope),
+              new ManifestRequest(0, 0, scope))) {
+        assertThat(findErrorCode(connection, request)).isEqualTo(ErrorCode.PERMISSION_DENIED);
+      }
+    }
+    assertThat(findErrorCode(connection, new ManifestRequest(0, 1, SCOPE)))
+        .isEqualTo(ErrorCode.PERMISSION_DENIED);
+    assertThat(findErrorCode(connection, new Probe(0, "", 0, 0, 0, Scope.of("app/"))))
+        .isEqualTo(ErrorCode.KEYSPACE_NOT_FOUND);
+    assertThat(((FetchReply) call(connection, new FetchRequest(1, SCOPE))).batches()).isNotEmpty();
+
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> findErrorCode(connection, new ManifestRequest(revision - 7, 0, SCOPE)) == null);
+    SnapshotManifest manifest =
+        SnapshotManifest.decode(
+            ((ManifestReply) call(connection, new ManifestRequest(0, 0, SCOPE))).bytes());
+    assertThat(findErrorCode(connection, new AttachmentRequest(manifest.revision(), 0)))
+        .isEqualTo(ErrorCode.PERMISSION_DENIED);
+    // The rows before, between and after the keyspaces, both keyspaces, and both indexes.
+    for (int index = 0; index < 6; index++) {
+      ChunkRequest request = new ChunkRequest(manifest.revision(), index, 0, true, 0, false);
+      assertThat(findErrorCode(connection, request))
+          .isEqualTo(manifest.findChunkIndex(index) < 0 ? ErrorCode.PERMISSION_DENIED : null);
+    }
+    assertFailsWith(ErrorCode.PERMISSION_DENIED, () -> createAppBuilder().connect());
+    assertNoSecretReceived();
+  }
+
+  @Test
+  void onlyAnAdminChangesKeyspaces() {
+    Mirror mirror = addResource(createAppBuilder().keyspaces(KEYSPACE).connect());
+
+    mirror.createKeyspace(KEYSPACE);
+    assertFailsWith(ErrorCode.PERMISSION_DENIED, () -> mirror.createKeyspace("app/new/"));
+    assertFailsWith(ErrorCode.PERMISSION_DENIED, () -> mirror.createKeyspace(SECRET + "/"));
+    assertFailsWith(ErrorCode.PERMISSION_DENIED, () -> mirror.dropKeyspace(KEYSPACE));
+    assertThat(admin.listKeyspaces().value())
+        .map(Keyspace::subscriberCount)
+        .containsExactly(0, 1);
+  }
+
+  private void commitAfterConflict(Mirror mirror) {
+    AtomicInteger attemptCount = new AtomicInteger();
+    mirror.write(
+        transaction -> {
+          long rowCount = transaction.count(TEXT.selectPrefix(KEYSPACE));
+          if (attemptCount.incrementAndGet() == 1) {
+            CompletableFuture.runAsync(() -> writeRows(1)).join();
+          }
+          transaction.put(TEXT, KEYSPACE + "count", "{\"count\":" + rowCount + "}");
+        });
+    assertThat(attemptCount).hasValueGreaterThan(1);
+  }
+
+  /** Alternates secret commits with those that write on both sides, and returns the last revision. */
+  private long writeRows(int count) {
+    long revision = 0;
+    for (int index = 0; index < count; index++) {
+      int number = writeCount++;
+      String secretValue = "{\"name\":\"" + SECRET + number + "\"}";
+      secretNumbers.add(
+          secretWriter
+              .write(
+                  TransactionOptions.DEFAULT.withReason(SECRET),
+                  transaction ->
+                      SECRET_PREFIXES.forEach(
+                          prefix -> transaction.put(TEXT, prefix + number, secretValue)))
+              .transactionId()
+              .sessionId());
+      String padding = "x".repeat(number % 10 == 0 ? 8000 : 0);
+      revision =
+          admin
+              .write(
+                  transaction -> {
+                    transaction.put(TEXT, SECRET + "/mixed", secretValue);
+                    transaction.put(
+                        TEXT, KEYSPACE + number, "{\"name\":\"own\",\"pad\":\"" + padding + "\"}");
+                    transaction.delete(TEXT, SECRET + "/absent");
+                  })
+              .revision();
+    }
+    return revision;
+  }
+
+  private void assertNoSecretReceived() {
+    ChangeFeed feed =
+        cluster.getNode(cluster.waitUntilReady()).getService().join().getFeed();
+    feed.scan(0, feed.getRevision(), batch -> secretNumbers.add(batch.getHistoryHash())).join();
+    String received = decodeReceivedBytes();
+
+    assertThat(received.contains(KEYSPACE + "0")).as("received an own row").isTrue();
+    assertThat(Pattern.compile("\\p{Print}{0,40}" + SECRET).matcher(received).results().map(MatchResult::group)).isEmpty();
+    for (long number : secretNumbers) {
+      assertThat(received.contains(toText(new ByteWriter().writeLong(number).toByteArray())))
+          .as("received the session id or history hash %016x", number)
+          .isFalse();
+    }
+  }
+
+  private String decodeReceivedBytes() {
+    ByteWriter bytes = new ByteWriter();
+    for (Message message : receivedMessages) {
+      message.writeTo(bytes);
+      if (message instanceof CompressedBatchFrame frame) {
+        frame.batches().stream().map(ChangeBatch::getBytes).forEach(bytes::writeRaw);
+      } else if (message instanceof ChunkReply(byte[] chunk)) {
+        bytes.writeRaw(Zstd.decompress(chunk, ChunkDescriptor.MAX_CHUNK_BYTES));
+      }
+    }
+    return toText(bytes.toByteArray());
+  }
+
+  private static String toText(byte[] bytes) {
+    return new String(bytes, ISO_8859_1);
+  }
+
+  private static Message call(RpcConnection connection, Message request) {
+    return connection.call(request, TIMEOUT.toNanos()).join();
+  }
+
+  /** Returns null if the request succeeds. */
+  private static ErrorCode findErrorCode(RpcConnection connection, Message request) {
+    return call(connection, request) instanceof Failure failure ? failure.code() : null;
+  }
+
+  private MirrorBuilder createAppBuilder() {
+    return configureBuilder(Mirror.builder()).provider(new DefaultClientProvider(appEnvironment));
+  }
+
+  private <B extends ClientBuilder<B>> B configureBuilder(B builder) {
+    return builder
+        .endpoints(cluster.getEndpoints())
+        .revisionFloor(new RevisionFloor())
+        .readTimeout(TIMEOUT)
+        .commitTimeout(TIMEOUT);
+  }
+
+  private <T extends AutoCloseable> T addResource(T resource) {
+    resources.add(resource);
+    return resource;
+  }
+
+  private static void createIndex(StoreClient client, IndexSpec spec) {
+    client.createIndex(spec);
+    client.waitForIndex(spec.name(), TIMEOUT);
+  }
+
+  private static TlsConfig issueCertificate(
+      CertificateAuthority authority, String name, Role role, String... keyPrefixes)
+      throws Exception {
+    return authority.issueCertificate(
+        new Identity(name, role, List.of(keyPrefixes)),
+        role == Role.NODE ? List.of("127.0.0.1") : List.of(),
+        Duration.ofDays(1));
+  }
+}
