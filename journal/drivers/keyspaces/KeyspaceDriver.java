@@ -2,11 +2,25 @@ import io.revmirror.client.Mirror;
 import io.revmirror.client.MirrorBuilder;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.Table;
+import io.revmirror.client.View;
+import io.revmirror.engine.model.Scope;
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.cluster.Hello;
+import io.revmirror.protocol.rpc.RpcConnection;
+import io.revmirror.protocol.rpc.RpcListener;
+import io.revmirror.protocol.runtime.Environment;
+import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.protocol.runtime.SystemEnvironment;
+import io.revmirror.protocol.stream.BatchFrame;
+import io.revmirror.protocol.stream.Subscribe;
+import io.revmirror.protocol.stream.Subscribed;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -16,6 +30,7 @@ import java.util.concurrent.locks.LockSupport;
  * <pre>
  * KeyspaceDriver ENDPOINT write COMMITS_PER_SECOND SECONDS ROWS_PER_COMMIT
  * KeyspaceDriver ENDPOINT mirror SECONDS [PREFIX...]
+ * KeyspaceDriver ENDPOINT subscribe SECONDS COUNT all|each|PREFIX
  * </pre>
  */
 public final class KeyspaceDriver {
@@ -29,6 +44,12 @@ public final class KeyspaceDriver {
           Integer.parseInt(arguments[2]),
           Integer.parseInt(arguments[3]),
           Integer.parseInt(arguments[4]));
+    } else if (arguments[1].equals("subscribe")) {
+      openStreams(
+          arguments[0],
+          Integer.parseInt(arguments[2]),
+          Integer.parseInt(arguments[3]),
+          arguments[4]);
     } else {
       measureMirror(
           arguments[0],
@@ -90,6 +111,48 @@ public final class KeyspaceDriver {
         System.out.printf(
             "%.4f cores, %s%n", (getCpuSeconds() - cpuSeconds) / 20, mirror.getStatistics());
       }
+    }
+  }
+
+  /** Discards the batches. With {@code each}, the streams spread over the keyspaces. */
+  private static void openStreams(String endpoint, int seconds, int count, String selection)
+      throws InterruptedException {
+    long revision;
+    try (StoreClient client = StoreClient.builder().endpoints(endpoint).connect()) {
+      revision = client.read(View::getRevision).value();
+    }
+    LongAdder frameCount = new LongAdder();
+    LongAdder byteCount = new LongAdder();
+    RpcListener listener =
+        new RpcListener() {
+          @Override
+          public void onPush(RpcConnection connection, Message message) {
+            if (message instanceof BatchFrame frame) {
+              frameCount.increment();
+              byteCount.add(frame.batch().getBytes().length);
+            }
+          }
+        };
+    long timeoutNanos = Duration.ofSeconds(10).toNanos();
+    Endpoint node = Endpoint.parse(endpoint);
+    Hello hello = Hello.forClient(null, "");
+    try (Environment environment = SystemEnvironment.create(null)) {
+      EventLoop loop = environment.createEventLoop("subscribers");
+      for (int index = 0; index < count; index++) {
+        Scope scope =
+            switch (selection) {
+              case "all" -> Scope.ALL;
+              case "each" -> Scope.of("t%02d/".formatted(index % 50));
+              default -> Scope.of(selection);
+            };
+        Subscribe request = new Subscribe(revision, 0, Subscribe.Mode.WATCH, scope);
+        RpcConnection.connect(environment.getNetwork(), loop, node, hello, timeoutNanos, listener)
+            .join()
+            .call(request, Subscribed.class, timeoutNanos)
+            .join();
+      }
+      Thread.sleep(Duration.ofSeconds(seconds));
+      System.out.printf("%d frames, %.1f MB%n", frameCount.sum(), byteCount.sum() / 1e6);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.revmirror.engine.batch;
 
+import static io.revmirror.engine.batch.BatchSlicer.EVERY_KEYSPACE;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.model.HistoryHashMask;
 import io.revmirror.engine.model.IndexCatalog;
@@ -18,8 +19,7 @@ import org.jspecify.annotations.Nullable;
  * projection copies the slices of a scope, and nothing else of the batch. Thread-safe.
  */
 final class BatchSlices {
-  /** The keyspace of an index drop. Its change has only an id, so any mirror may hold the index. */
-  private static final int EVERY_KEYSPACE = -2;
+  
 
   /** Beyond this multiple of the batch's size, further projections are encoded for each caller. */
   private static final int MAX_CACHED_SIZE_RATIO = 4;
@@ -40,17 +40,17 @@ final class BatchSlices {
   private boolean dropsIndex;
   private long cachedBytes;
 
-  BatchSlices(ChangeBatch batch, Scope keyspaces, IndexCatalog catalog) {
+  BatchSlices(ChangeBatch batch, BatchSlicer baseSlicer) {
     this.batch = batch;
-    this.keyspaces = keyspaces;
-    IndexCatalog knownIndexes = catalog;
+    keyspaces = baseSlicer.getKeyspaces();
+ BatchSlicer slicer = baseSlicer;
     ChangeCursor cursor = batch.openCursor();
     for (int commitIndex = 0; cursor.nextCommit(); commitIndex++) {
       for (int start = cursor.getOffset(); cursor.nextChange(); start = cursor.getOffset()) {
         if (cursor.getType() == ChangeType.PUT_INDEX) {
-          knownIndexes = knownIndexes.withIndex(cursor.getIndexDefinition());
+          slicer = slicer.withIndex(cursor.getIndexDefinition());
         }
-        addChange(commitIndex, findKeyspace(cursor, knownIndexes), start, cursor.getOffset());
+        addChange(commitIndex, slicer.findKeyspace(cursor), start, cursor.getOffset());
       }
     }
   }
@@ -86,37 +86,6 @@ final class BatchSlices {
       }
     }
     return projection;
-  }
-
-  private int findKeyspace(ChangeCursor cursor, IndexCatalog knownIndexes) {
-    return switch (cursor.getType()) {
-      case PUT_ROW, DELETE_ROW -> findKeyspaceOfRow(cursor);
-      case ADD_INDEX_ENTRY, REMOVE_INDEX_ENTRY -> findKeyspaceOfEntry(cursor, knownIndexes);
-      case PUT_INDEX -> keyspaces.findPrefixOf(cursor.getIndexDefinition().spec().keyPrefix());
-      case DROP_INDEX -> EVERY_KEYSPACE;
-      case DELETE_ABSENT_KEY, DELETE_ABSENT_RANGE, ETCD_DELETION, PUT_PREFIX_ENTRY ->
-          Scope.NOT_FOUND;
-    };
-  }
-
-  private int findKeyspaceOfRow(ChangeCursor cursor) {
-    return keyspaces.findPrefixOf(cursor.getBuffer(), cursor.getKeyOffset(), cursor.getKeyLength());
-  }
-
-  /**
-   * An index that has been dropped since may have been inside the keyspace, so its entries follow
-   * their rows. They are derived from those alone, and a mirror without the index ignores them.
-   */
-  private int findKeyspaceOfEntry(ChangeCursor cursor, IndexCatalog knownIndexes) {
-    int keyspaceIndex = findKeyspaceOfRow(cursor);
-    if (keyspaceIndex == Scope.NOT_FOUND) {
-      return keyspaceIndex;
-    }
-    IndexDefinition index = knownIndexes.findById(cursor.getIndexId());
-    boolean isWider =
-        index != null
-            && index.spec().keyPrefix().length < keyspaces.getPrefix(keyspaceIndex).length;
-    return isWider ? Scope.NOT_FOUND : keyspaceIndex;
   }
 
   private void addChange(int commitIndex, int keyspaceIndex, int startOffset, int endOffset) {

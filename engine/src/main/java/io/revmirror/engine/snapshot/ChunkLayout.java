@@ -23,6 +23,8 @@ public final class ChunkLayout {
   /** For each keyspace, the number of rows before it in the chunks of this manifest. */
   private final long[] keyspaceRanks;
 
+ private final long compressedBytes;
+
   /**
    * Lays out the chunks, in time linear in their number.
    *
@@ -32,6 +34,7 @@ public final class ChunkLayout {
     this.manifest = manifest;
     table = manifest.keyspaceTable();
     keyspaceRanks = computeKeyspaceRanks(table);
+ compressedBytes = manifest.getCompressedBytes();
     firstRowRanks = new int[manifest.getChunkCount() + 1];
     keyspaceIndexes = new int[manifest.getChunkCount()];
     int nextKeyspace = 0;
@@ -51,7 +54,12 @@ public final class ChunkLayout {
     }
   }
 
-  /** Returns the keyspace that holds all entries of the chunk, or else {@link Scope#ALL}. */
+  /** Returns {@link SnapshotManifest#getCompressedBytes} in constant time. */
+ public long getCompressedBytes() {
+ return compressedBytes;
+}
+
+/** Returns the keyspace that holds all entries of the chunk, or else {@link Scope#ALL}. */
   public Scope getChunkScope(int chunkIndex) {
     int keyspaceIndex = keyspaceIndexes[chunkIndex];
     return keyspaceIndex == Scope.NOT_FOUND

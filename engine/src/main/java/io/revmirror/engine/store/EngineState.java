@@ -1,5 +1,7 @@
 package io.revmirror.engine.store;
 
+import io.revmirror.engine.model.IndexDefinition;
+import io.revmirror.engine.model.IndexTrees;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.engine.memory.NativeMemory;
@@ -41,10 +43,17 @@ record EngineState(
   /** Returns the share of the indexes inside {@code scope} in {@code digest}. */
   long sumIndexDigests(Scope scope) {
     long sum = 0;
-    for (int slot = 0; slot < indexIds.length; slot++) {
-      sum += isIndexInScope(indexIds[slot], scope) ? indexDigests[slot] : 0;
+    for (IndexDefinition index : catalog.definitions()) {
+      if (scope.containsIndex(index.spec())) {
+        sum += getTreeDigest(index.id()) + getTreeDigest(IndexTrees.getNullTreeId(index.id()));
+      }
     }
     return sum;
+  }
+
+  private long getTreeDigest(int indexId) {
+    int slot = Arrays.binarySearch(indexIds, indexId);
+    return slot < 0 ? 0 : indexDigests[slot];
   }
 
   /** Returns the root of the index's tree, or NULL if it has none. */

@@ -1,5 +1,6 @@
 package io.revmirror.engine.snapshot;
 
+import io.revmirror.engine.model.IndexTrees;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeBatchBuilder;
 import io.revmirror.engine.batch.CommitAuthor;
@@ -103,7 +104,7 @@ final class KeyspaceHistory {
       int indexId = pickElement(List.copyOf(prefixesByIndexId.keySet()));
       prefixesByIndexId.remove(indexId);
       beginCommit(/* isSecret= */ true);
-      builder.dropIndex(indexId).endCommit();
+      builder.dropIndex(indexId).dropIndex(IndexTrees.getNullTreeId(indexId)).endCommit();
     }
     boolean isInner = random.nextBoolean();
     String prefix = pickElement(isInner ? INNER_INDEX_PREFIXES : OUTER_INDEX_PREFIXES);
@@ -111,12 +112,13 @@ final class KeyspaceHistory {
     String name = (isInner ? "public" : SECRET) + indexId;
     prefixesByIndexId.put(indexId, prefix);
     beginCommit(/* isSecret= */ false);
-    builder.putIndex(
-        IndexDefinition.ofReady(indexId, IndexSpec.of(name, prefix, IndexField.ofJson("/field"))));
+    IndexSpec spec = IndexSpec.of(name, prefix, IndexField.ofJson("/first"), IndexField.ofJson("/second"));
+    IndexDefinition index = IndexDefinition.ofReady(indexId, spec);
+    builder.putIndex(index).putIndex(IndexTrees.describeNullTree(index));
     selectRows(prefix)
         .forEach(
             (key, value) ->
-                builder.addIndexEntry(indexId, encodeIndexKey(value), Keys.fromString(key)));
+                builder.addIndexEntry(getTreeId(indexId, value), encodeIndexKey(value), Keys.fromString(key)));
     builder.endCommit();
   }
 
@@ -147,11 +149,11 @@ final class KeyspaceHistory {
             .filter(indexId -> key.startsWith(prefixesByIndexId.get(indexId)))
             .toList();
     if (oldValue != null) {
-      indexIds.forEach(id -> builder.removeIndexEntry(id, encodeIndexKey(oldValue), keyBytes));
+      indexIds.forEach(id -> builder.removeIndexEntry(getTreeId(id, oldValue), encodeIndexKey(oldValue), keyBytes));
     }
     if (value != null) {
       builder.putRow(keyBytes, Keys.fromString(value), 2, 1);
-      indexIds.forEach(id -> builder.addIndexEntry(id, encodeIndexKey(value), keyBytes));
+      indexIds.forEach(id -> builder.addIndexEntry(getTreeId(id, value), encodeIndexKey(value), keyBytes));
     } else if (oldValue != null) {
       builder.deleteRow(keyBytes);
     } else {
@@ -167,7 +169,11 @@ final class KeyspaceHistory {
     return elements.get(random.nextInt(elements.size()));
   }
 
-  private static byte[] encodeIndexKey(String value) {
+  private static int getTreeId(int indexId, String value) {
+ return value.equals("v0") ? IndexTrees.getNullTreeId(indexId) : indexId;
+}
+
+private static byte[] encodeIndexKey(String value) {
     return new IndexKeyBuilder().appendString(value).build();
   }
 }

@@ -1,5 +1,6 @@
 package io.revmirror.engine.snapshot;
 
+import io.revmirror.engine.batch.ChangeType;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -131,6 +132,30 @@ class KeyspaceModelTest {
     assertThat(slicer.projectBatch(batch, Scope.of("a/", "idle/")))
         .isNotNull()
         .isSameAs(slicer.projectBatch(batch, Scope.of("a/")));
+  }
+
+  @Test
+  void projectionOmitsTheEntriesOfAWiderIndex() {
+    KeyspaceHistory history = new KeyspaceHistory(2);
+    Scope scope = Scope.of("a/");
+    applyBatch(history.createKeyspaceBatch("a/"));
+    int entryCount = 0;
+    for (int step = 0; step < 200; step++) {
+      ChangeBatch batch = history.createRandomBatch();
+      ChangeBatch projection = slicer.getKeyspaces().hasPrefixes(scope) ? slicer.projectBatch(batch, scope) : null;
+      applyBatch(batch);
+      ChangeCursor cursor = projection == null ? null : projection.openCursor();
+      while (cursor != null && cursor.nextCommit()) {
+        while (cursor.nextChange()) {
+          IndexDefinition index = node.getWriterView().getCatalog().findById(cursor.getIndexId());
+          if (cursor.getType() == ChangeType.ADD_INDEX_ENTRY && index != null) {
+            assertThat(scope.containsIndex(index.spec())).isTrue();
+            entryCount++;
+          }
+        }
+      }
+    }
+    assertThat(entryCount).isPositive();
   }
 
   private void applyBatch(ChangeBatch batch) {

@@ -76,19 +76,19 @@ public final class CheckpointStore implements Closeable {
   }
 
   public synchronized long getNewestFileBytes() {
-    return checkpoints.isEmpty() ? 0 : checkpoints.getLast().getManifest().getCompressedBytes();
+    return checkpoints.isEmpty() ? 0 : checkpoints.getLast().layout().getCompressedBytes();
   }
 
   public synchronized long getLargestFileBytes() {
     return checkpoints.stream()
-        .mapToLong(checkpoint -> checkpoint.getManifest().getCompressedBytes())
+        .mapToLong(checkpoint -> checkpoint.layout().getCompressedBytes())
         .max()
         .orElse(0);
   }
 
   public synchronized long getFileBytes() {
     return checkpoints.stream()
-        .mapToLong(checkpoint -> checkpoint.getManifest().getCompressedBytes())
+        .mapToLong(checkpoint -> checkpoint.layout().getCompressedBytes())
         .sum();
   }
 
