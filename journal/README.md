@@ -100,6 +100,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [delay-measurement](delay-measurement.md): One window of percentiles serves source choice, leader placement and snapshot pacing; rules without a gain are deleted.
 - [reload-storm](reload-storm.md): Followers refer loading mirrors to earlier ones, so that a fleet costs the store about one snapshot.
 - [snapshot-congestion-control](snapshot-congestion-control.md): Snapshots take the bandwidth that commits leave, judged by the delay of pings.
+- [keyspaces](keyspaces.md): A node derives a keyspace's stream from each batch and its snapshot from the checkpoint, and masks the history hash.
 - [mirror-cache](mirror-cache.md): Keep periodic snapshots and a log of batches, so that the cache survives a crash.
 - [client-operations](client-operations.md): Keep both clock reads of a `read`, and request a direct scan's next page early.
 - [fleet-reads](fleet-reads.md): Copy only the value and descend once for short lookups; memory latency allows little more.

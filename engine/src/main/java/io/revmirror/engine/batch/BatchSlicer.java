@@ -1,11 +1,11 @@
 package io.revmirror.engine.batch;
 
+import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexTrees;
+import io.revmirror.engine.model.Scope;
 import java.util.HashMap;
 import java.util.Map;
-import io.revmirror.engine.model.IndexCatalog;
-import io.revmirror.engine.model.Scope;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,9 +28,9 @@ public final class BatchSlicer {
   private BatchSlicer(IndexCatalog catalog, Scope keyspaces) {
     this.catalog = catalog;
     this.keyspaces = keyspaces;
- for (IndexDefinition index : catalog.definitions()) {
- keyspacesByIndexId.put(index.id(), keyspaces.findPrefixOf(index.spec().keyPrefix()));
-}
+    for (IndexDefinition index : catalog.definitions()) {
+      keyspacesByIndexId.put(index.id(), keyspaces.findPrefixOf(index.spec().keyPrefix()));
+    }
   }
 
   /** Returns a slicer with the same {@link #getKeyspaces} object, unless they have changed. */
@@ -66,7 +66,9 @@ public final class BatchSlicer {
   }
 
   BatchSlicer withIndex(IndexDefinition index) {
-    return keyspacesByIndexId.containsKey(index.id()) ? this : withCatalog(catalog.withIndex(index));
+    return keyspacesByIndexId.containsKey(index.id())
+        ? this
+        : withCatalog(catalog.withIndex(index));
   }
 
   /** Returns the index of the keyspace whose mirrors need the current change of {@code cursor}. */
@@ -76,7 +78,8 @@ public final class BatchSlicer {
       case ADD_INDEX_ENTRY, REMOVE_INDEX_ENTRY -> findKeyspaceOfEntry(cursor);
       case PUT_INDEX -> keyspaces.findPrefixOf(cursor.getIndexDefinition().spec().keyPrefix());
       case DROP_INDEX -> EVERY_KEYSPACE;
-      case DELETE_ABSENT_KEY, DELETE_ABSENT_RANGE, ETCD_DELETION, PUT_PREFIX_ENTRY -> Scope.NOT_FOUND;
+      case DELETE_ABSENT_KEY, DELETE_ABSENT_RANGE, ETCD_DELETION, PUT_PREFIX_ENTRY ->
+          Scope.NOT_FOUND;
     };
   }
 

@@ -1,10 +1,9 @@
 package io.revmirror.engine.batch;
 
 import static io.revmirror.engine.batch.BatchSlicer.EVERY_KEYSPACE;
+
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.model.HistoryHashMask;
-import io.revmirror.engine.model.IndexCatalog;
-import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.Scope;
 import io.revmirror.engine.model.TransactionId;
 import java.util.Arrays;
@@ -19,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * projection copies the slices of a scope, and nothing else of the batch. Thread-safe.
  */
 final class BatchSlices {
-  
 
   /** Beyond this multiple of the batch's size, further projections are encoded for each caller. */
   private static final int MAX_CACHED_SIZE_RATIO = 4;
@@ -43,7 +41,7 @@ final class BatchSlices {
   BatchSlices(ChangeBatch batch, BatchSlicer baseSlicer) {
     this.batch = batch;
     keyspaces = baseSlicer.getKeyspaces();
- BatchSlicer slicer = baseSlicer;
+    BatchSlicer slicer = baseSlicer;
     ChangeCursor cursor = batch.openCursor();
     for (int commitIndex = 0; cursor.nextCommit(); commitIndex++) {
       for (int start = cursor.getOffset(); cursor.nextChange(); start = cursor.getOffset()) {

@@ -23,7 +23,7 @@ public final class ChunkLayout {
   /** For each keyspace, the number of rows before it in the chunks of this manifest. */
   private final long[] keyspaceRanks;
 
- private final long compressedBytes;
+  private final long compressedBytes;
 
   /**
    * Lays out the chunks, in time linear in their number.
@@ -34,7 +34,7 @@ public final class ChunkLayout {
     this.manifest = manifest;
     table = manifest.keyspaceTable();
     keyspaceRanks = computeKeyspaceRanks(table);
- compressedBytes = manifest.getCompressedBytes();
+    compressedBytes = manifest.getCompressedBytes();
     firstRowRanks = new int[manifest.getChunkCount() + 1];
     keyspaceIndexes = new int[manifest.getChunkCount()];
     int nextKeyspace = 0;
@@ -55,11 +55,11 @@ public final class ChunkLayout {
   }
 
   /** Returns {@link SnapshotManifest#getCompressedBytes} in constant time. */
- public long getCompressedBytes() {
- return compressedBytes;
-}
+  public long getCompressedBytes() {
+    return compressedBytes;
+  }
 
-/** Returns the keyspace that holds all entries of the chunk, or else {@link Scope#ALL}. */
+  /** Returns the keyspace that holds all entries of the chunk, or else {@link Scope#ALL}. */
   public Scope getChunkScope(int chunkIndex) {
     int keyspaceIndex = keyspaceIndexes[chunkIndex];
     return keyspaceIndex == Scope.NOT_FOUND

@@ -1,11 +1,11 @@
 package io.revmirror.engine.store;
 
-import io.revmirror.engine.model.IndexDefinition;
-import io.revmirror.engine.model.IndexTrees;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.engine.memory.NativeMemory;
 import io.revmirror.engine.model.IndexCatalog;
+import io.revmirror.engine.model.IndexDefinition;
+import io.revmirror.engine.model.IndexTrees;
 import io.revmirror.engine.model.Scope;
 import java.util.Arrays;
 

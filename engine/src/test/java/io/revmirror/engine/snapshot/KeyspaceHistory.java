@@ -1,6 +1,5 @@
 package io.revmirror.engine.snapshot;
 
-import io.revmirror.engine.model.IndexTrees;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeBatchBuilder;
 import io.revmirror.engine.batch.CommitAuthor;
@@ -9,6 +8,7 @@ import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexKeyBuilder;
 import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.engine.model.IndexTrees;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.PrefixEntry;
@@ -112,13 +112,15 @@ final class KeyspaceHistory {
     String name = (isInner ? "public" : SECRET) + indexId;
     prefixesByIndexId.put(indexId, prefix);
     beginCommit(/* isSecret= */ false);
-    IndexSpec spec = IndexSpec.of(name, prefix, IndexField.ofJson("/first"), IndexField.ofJson("/second"));
+    IndexSpec spec =
+        IndexSpec.of(name, prefix, IndexField.ofJson("/first"), IndexField.ofJson("/second"));
     IndexDefinition index = IndexDefinition.ofReady(indexId, spec);
     builder.putIndex(index).putIndex(IndexTrees.describeNullTree(index));
     selectRows(prefix)
         .forEach(
             (key, value) ->
-                builder.addIndexEntry(getTreeId(indexId, value), encodeIndexKey(value), Keys.fromString(key)));
+                builder.addIndexEntry(
+                    getTreeId(indexId, value), encodeIndexKey(value), Keys.fromString(key)));
     builder.endCommit();
   }
 
@@ -149,11 +151,15 @@ final class KeyspaceHistory {
             .filter(indexId -> key.startsWith(prefixesByIndexId.get(indexId)))
             .toList();
     if (oldValue != null) {
-      indexIds.forEach(id -> builder.removeIndexEntry(getTreeId(id, oldValue), encodeIndexKey(oldValue), keyBytes));
+      indexIds.forEach(
+          id ->
+              builder.removeIndexEntry(
+                  getTreeId(id, oldValue), encodeIndexKey(oldValue), keyBytes));
     }
     if (value != null) {
       builder.putRow(keyBytes, Keys.fromString(value), 2, 1);
-      indexIds.forEach(id -> builder.addIndexEntry(getTreeId(id, value), encodeIndexKey(value), keyBytes));
+      indexIds.forEach(
+          id -> builder.addIndexEntry(getTreeId(id, value), encodeIndexKey(value), keyBytes));
     } else if (oldValue != null) {
       builder.deleteRow(keyBytes);
     } else {
@@ -170,10 +176,10 @@ final class KeyspaceHistory {
   }
 
   private static int getTreeId(int indexId, String value) {
- return value.equals("v0") ? IndexTrees.getNullTreeId(indexId) : indexId;
-}
+    return value.equals("v0") ? IndexTrees.getNullTreeId(indexId) : indexId;
+  }
 
-private static byte[] encodeIndexKey(String value) {
+  private static byte[] encodeIndexKey(String value) {
     return new IndexKeyBuilder().appendString(value).build();
   }
 }

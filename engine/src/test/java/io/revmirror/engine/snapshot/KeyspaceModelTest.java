@@ -1,6 +1,5 @@
 package io.revmirror.engine.snapshot;
 
-import io.revmirror.engine.batch.ChangeType;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,6 +9,7 @@ import io.revmirror.engine.EngineView;
 import io.revmirror.engine.batch.BatchSlicer;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeCursor;
+import io.revmirror.engine.batch.ChangeType;
 import io.revmirror.engine.batch.ScopedChain;
 import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.engine.model.HistoryHashMask;
@@ -142,7 +142,8 @@ class KeyspaceModelTest {
     int entryCount = 0;
     for (int step = 0; step < 200; step++) {
       ChangeBatch batch = history.createRandomBatch();
-      ChangeBatch projection = slicer.getKeyspaces().hasPrefixes(scope) ? slicer.projectBatch(batch, scope) : null;
+      ChangeBatch projection =
+          slicer.getKeyspaces().hasPrefixes(scope) ? slicer.projectBatch(batch, scope) : null;
       applyBatch(batch);
       ChangeCursor cursor = projection == null ? null : projection.openCursor();
       while (cursor != null && cursor.nextCommit()) {

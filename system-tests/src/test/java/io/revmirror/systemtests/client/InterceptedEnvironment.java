@@ -1,6 +1,5 @@
 package io.revmirror.systemtests.client;
 
-import io.revmirror.protocol.security.TlsConfig;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.commit.CommitRequest;
@@ -8,6 +7,7 @@ import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.runtime.ConnectionHandler;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.protocol.runtime.SystemEnvironment;
+import io.revmirror.protocol.security.TlsConfig;
 import io.revmirror.systemtests.ForwardingEnvironment;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
@@ -26,12 +26,12 @@ final class InterceptedEnvironment extends ForwardingEnvironment {
   private final AtomicLong clockOffsetNanos = new AtomicLong();
 
   InterceptedEnvironment() {
- this(null);
-}
+    this(null);
+  }
 
-InterceptedEnvironment(TlsConfig tls) {
- super(SystemEnvironment.create(tls));
-}
+  InterceptedEnvironment(TlsConfig tls) {
+    super(SystemEnvironment.create(tls));
+  }
 
   /** A null result drops the message and closes its connection. */
   void setInterceptor(UnaryOperator<Message> newInterceptor) {
@@ -64,28 +64,30 @@ InterceptedEnvironment(TlsConfig tls) {
   }
 
   @Override
-public Connection connectToMirror(Endpoint endpoint, EventLoop loop, ConnectionHandler handler) {
- return super.connectToMirror(endpoint, loop, addInterceptor(handler));
-}
+  public Connection connectToMirror(Endpoint endpoint, EventLoop loop, ConnectionHandler handler) {
+    return super.connectToMirror(endpoint, loop, addInterceptor(handler));
+  }
 
-private ConnectionHandler addInterceptor(ConnectionHandler handler) { return 
-        new ConnectionHandler() {
-          private boolean hasDropped;
+  private ConnectionHandler addInterceptor(ConnectionHandler handler) {
+    return new ConnectionHandler() {
+      private boolean hasDropped;
 
-          @Override
-          public void onMessage(Connection connection, long requestId, Message message) {
-            Message delivered = hasDropped ? null : interceptor.apply(message);
-            if (delivered == null) {
-              hasDropped = true;
-              connection.close();
-            } else {
-              handler.onMessage(connection, requestId, delivered);
-            }
-          }
+      @Override
+      public void onMessage(Connection connection, long requestId, Message message) {
+        Message delivered = hasDropped ? null : interceptor.apply(message);
+        if (delivered == null) {
+          hasDropped = true;
+          connection.close();
+        } else {
+          handler.onMessage(connection, requestId, delivered);
+        }
+      }
 
-          @Override
-          public void onClose(Connection connection, Throwable cause) {
-            handler.onClose(connection, cause); } };
+      @Override
+      public void onClose(Connection connection, Throwable cause) {
+        handler.onClose(connection, cause);
+      }
+    };
   }
 
   @Override

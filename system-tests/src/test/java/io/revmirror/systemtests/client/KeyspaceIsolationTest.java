@@ -1,8 +1,5 @@
 package io.revmirror.systemtests.client;
 
-import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
-import java.util.concurrent.CompletableFuture;
 import static io.revmirror.systemtests.client.ClientFixture.TEXT;
 import static io.revmirror.systemtests.client.ClientFixture.TIMEOUT;
 import static io.revmirror.systemtests.client.ClientFixture.assertFailsWith;
@@ -34,9 +31,7 @@ import io.revmirror.protocol.Message;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.read.Probe;
 import io.revmirror.protocol.rpc.RpcConnection;
-import io.revmirror.protocol.rpc.RpcException;
 import io.revmirror.protocol.rpc.RpcListener;
-import io.revmirror.protocol.runtime.SystemEnvironment;
 import io.revmirror.protocol.security.Identity;
 import io.revmirror.protocol.security.Role;
 import io.revmirror.protocol.security.TlsConfig;
@@ -57,9 +52,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -131,8 +129,7 @@ class KeyspaceIsolationTest {
         addResource(
             createAppBuilder().keyspaces(KEYSPACE).peerListenAddress("127.0.0.1:0").connect());
     createIndex(secretWriter, IndexSpec.of(SECRET + "-wide", "", IndexField.ofJson("/name")));
-    createIndex(
-        secretWriter, IndexSpec.of("unique", "", IndexField.ofJson("/id")).asUnique());
+    createIndex(secretWriter, IndexSpec.of("unique", "", IndexField.ofJson("/id")).asUnique());
     writeRows(60);
     secretWriter.put(TEXT, SECRET + "/unique", "{\"id\":\"taken\"}");
     assertFailsWith(
@@ -147,7 +144,8 @@ class KeyspaceIsolationTest {
     cluster.waitUntilReady();
     long revision = admin.put(TEXT, KEYSPACE + "last", "{}").revision();
 
-    assertThat(mirror.readAtLeast(revision, view -> view.count(TEXT.selectPrefix(KEYSPACE))).value())
+    assertThat(
+            mirror.readAtLeast(revision, view -> view.count(TEXT.selectPrefix(KEYSPACE))).value())
         .isEqualTo(1);
     assertThat(mirror.listKeyspaces().value()).map(Keyspace::prefix).containsExactly(KEYSPACE);
     assertThat(mirror.getStatistics().digestMismatchCount()).isZero();
@@ -188,7 +186,8 @@ class KeyspaceIsolationTest {
 
     await()
         .atMost(TIMEOUT)
-        .until(() -> findErrorCode(connection, new ManifestRequest(revision - 7, 0, SCOPE)) == null);
+        .until(
+            () -> findErrorCode(connection, new ManifestRequest(revision - 7, 0, SCOPE)) == null);
     SnapshotManifest manifest =
         SnapshotManifest.decode(
             ((ManifestReply) call(connection, new ManifestRequest(0, 0, SCOPE))).bytes());
@@ -212,9 +211,7 @@ class KeyspaceIsolationTest {
     assertFailsWith(ErrorCode.PERMISSION_DENIED, () -> mirror.createKeyspace("app/new/"));
     assertFailsWith(ErrorCode.PERMISSION_DENIED, () -> mirror.createKeyspace(SECRET + "/"));
     assertFailsWith(ErrorCode.PERMISSION_DENIED, () -> mirror.dropKeyspace(KEYSPACE));
-    assertThat(admin.listKeyspaces().value())
-        .map(Keyspace::subscriberCount)
-        .containsExactly(0, 1);
+    assertThat(admin.listKeyspaces().value()).map(Keyspace::subscriberCount).containsExactly(0, 1);
   }
 
   private void commitAfterConflict(Mirror mirror) {
@@ -230,7 +227,9 @@ class KeyspaceIsolationTest {
     assertThat(attemptCount).hasValueGreaterThan(1);
   }
 
-  /** Alternates secret commits with those that write on both sides, and returns the last revision. */
+  /**
+   * Alternates secret commits with those that write on both sides, and returns the last revision.
+   */
   private long writeRows(int count) {
     long revision = 0;
     for (int index = 0; index < count; index++) {
@@ -261,13 +260,17 @@ class KeyspaceIsolationTest {
   }
 
   private void assertNoSecretReceived() {
-    ChangeFeed feed =
-        cluster.getNode(cluster.waitUntilReady()).getService().join().getFeed();
+    ChangeFeed feed = cluster.getNode(cluster.waitUntilReady()).getService().join().getFeed();
     feed.scan(0, feed.getRevision(), batch -> secretNumbers.add(batch.getHistoryHash())).join();
     String received = decodeReceivedBytes();
 
     assertThat(received.contains(KEYSPACE + "0")).as("received an own row").isTrue();
-    assertThat(Pattern.compile("\\p{Print}{0,40}" + SECRET).matcher(received).results().map(MatchResult::group)).isEmpty();
+    assertThat(
+            Pattern.compile("\\p{Print}{0,40}" + SECRET)
+                .matcher(received)
+                .results()
+                .map(MatchResult::group))
+        .isEmpty();
     for (long number : secretNumbers) {
       assertThat(received.contains(toText(new ByteWriter().writeLong(number).toByteArray())))
           .as("received the session id or history hash %016x", number)
