@@ -149,7 +149,7 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
 
   private void sendCommit(
       RpcConnection leader, ClientSession session, TransactionId transactionId) {
-    Admission admission = window.createAdmission(leader, deadlineNanos);
+    Admission admission = window.createAdmission(leader, deadlineNanos, slots);
     if (admission == null) {
       return;
     }

@@ -39,7 +39,8 @@ final class LeaderWindow {
   }
 
   /** Returns null until the window of {@code leader} has arrived. */
-  @Nullable Admission createAdmission(RpcConnection leader, long deadlineNanos) {
+  @Nullable Admission createAdmission(
+      RpcConnection leader, long deadlineNanos, TransactionSlots slots) {
     ReceivedWindow received = windowsByConnection.get(leader);
     if (received == null) {
       return null;
@@ -47,6 +48,6 @@ final class LeaderWindow {
     long intervalNanos = deadlineNanos - received.receivedNanos();
     return new Admission(
         received.advertised().clockNanos() + intervalNanos - intervalNanos / DRIFT_DIVISOR,
-        window.isBusy());
+        slots.reportBusyState());
   }
 }

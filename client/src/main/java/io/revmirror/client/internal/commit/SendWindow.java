@@ -44,6 +44,9 @@ final class SendWindow {
     private boolean isSent;
     private boolean isSuspended;
 
+    /** Whether it may wait for a hot entry without the leader saying so. */
+    private boolean lacksDeferralNotice;
+
     private Slot(long size, long timeoutNanos) {
       this.size = size;
       this.timeoutNanos = timeoutNanos;
@@ -59,6 +62,19 @@ final class SendWindow {
         isSent = true;
         sentNanos = context.getNanoTime();
         setCounted(true);
+      }
+    }
+
+    /** Returns {@link Admission#isBusy} for a request of this slot that is sent now. */
+    boolean reportBusyState() {
+      synchronized (SendWindow.this) {
+        boolean isBusy =
+            usedSize >= Math.min(Admission.BUSY_TRANSACTION_COUNT, limit.getSize() / 2);
+        if (!isBusy && isCounted && !lacksDeferralNotice) {
+          lacksDeferralNotice = true;
+          sizeWithoutNotice += size;
+        }
+        return isBusy;
       }
     }
 
@@ -90,7 +106,7 @@ final class SendWindow {
     /** Only a call that {@code isSaved} has taken the whole path, and shows its latency. */
     void release(boolean isSaved) {
       synchronized (SendWindow.this) {
-        if (isSent && isCounted) {
+        if (isSent && isCounted && (isSaved || !lacksDeferralNotice)) {
           long nowNanos = context.getNanoTime();
           lastLatencyNanos = nowNanos - sentNanos;
           if (lastLatencyNanos > timeoutNanos / 4) {
@@ -117,6 +133,8 @@ final class SendWindow {
         isCounted = counted;
         usedSize += counted ? size : -size;
         limit.recordUsedSize(usedSize);
+        sizeWithoutNotice -= lacksDeferralNotice ? size : 0;
+        lacksDeferralNotice = false;
       }
     }
   }
@@ -129,6 +147,7 @@ final class SendWindow {
 
   private final WindowLimit limit;
   private long usedSize;
+  private long sizeWithoutNotice;
   private long waitingSize;
   private long admittedSize;
   private long tickCount;
@@ -160,11 +179,6 @@ final class SendWindow {
     return usedSize;
   }
 
-  /** Returns whether calls that wait for a hot entry could soon fill the window. */
-  synchronized boolean isBusy() {
-    return usedSize >= Math.min(Admission.BUSY_TRANSACTION_COUNT, limit.getSize() / 2);
-  }
-
   void setCapacity(long newCapacity) {
     synchronized (this) {
       limit.setCapacity(newCapacity);
@@ -177,8 +191,9 @@ final class SendWindow {
         .forEach(slot -> slot.admission.completeExceptionally(cause.get()));
   }
 
+  /** A limit may fall below the number of calls that wait for a hot entry without a notice. */
   private boolean hasCapacity() {
-    return usedSize < limit.getSize();
+    return usedSize < Math.min(limit.getCapacity(), limit.getSize() + sizeWithoutNotice);
   }
 
   private void enqueueSlot(Slot slot, long nowNanos) {

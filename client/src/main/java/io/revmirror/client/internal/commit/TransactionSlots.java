@@ -69,6 +69,11 @@ public final class TransactionSlots {
     forEachSlot(saved -> saved.release(/* isSaved= */ true));
   }
 
+  /** See {@link SendWindow.Slot#reportBusyState}. */
+  boolean reportBusyState() {
+    return slot.reportBusyState();
+  }
+
   /** Called before a {@code beforeCommit} action, which may wait for another commit. */
   void suspendSlots() {
     forEachSlot(SendWindow.Slot::suspend);

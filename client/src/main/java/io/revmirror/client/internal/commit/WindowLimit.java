@@ -54,6 +54,10 @@ final class WindowLimit {
     size = (double) initialSize;
   }
 
+  long getCapacity() {
+    return capacity;
+  }
+
   long getSize() {
     return Math.min(capacity, Math.round(size));
   }

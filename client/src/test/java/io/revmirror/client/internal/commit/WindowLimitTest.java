@@ -86,6 +86,22 @@ class WindowLimitTest {
   }
 
   @Test
+  void callsThatWaitForAHotEntryWithoutANoticeDoNotFillTheFloor() {
+    window.setCapacity(32);
+    for (int index = 0; index < 7; index++) {
+      SendWindow.Slot waiting = window.requestSlot(1, SECONDS.toNanos(10));
+      waiting.markSent();
+      assertThat(waiting.reportBusyState()).isFalse();
+    }
+    startThreads();
+    cluster.scheduler.runForMillis(500);
+    delayNanos = MILLISECONDS.toNanos(100);
+    measureSecondAfter(1000);
+
+    assertThat(latenciesMillis.getCount()).isGreaterThanOrEqualTo(40);
+  }
+
+  @Test
   void largerCapacityOfANewLeaderReleasesNothingBeforeAReply() {
     window.setCapacity(32);
     startThreads();
