@@ -31,6 +31,8 @@ shortens it to seconds, and older transactions then get the retryable `REVISION_
 
 ## Pending changes
 
+The leader now [records them in the window](flat-commit.md). This was the first design.
+
 The window holds only applied changes, so a term change needs no rollback. Accepted but uncommitted changes are in
 overlays that the leader needs anyway for guards and scans. They live for one round trip.
 

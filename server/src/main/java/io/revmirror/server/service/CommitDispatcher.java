@@ -62,15 +62,15 @@ final class CommitDispatcher {
       Message request,
       @Nullable PreparedWrites prepared,
       ObjLongConsumer<Message> receiver) {
-    if (addSubmission(new Submission(connection, requester, request, prepared, receiver))) {
-      raft.executeOnCoreLoop(this::submitWaitingRequests);
-    }
+    addSubmission(new Submission(connection, requester, request, prepared, receiver));
   }
 
-  /** Returns whether {@code submission} is the first that waits. */
-  private synchronized boolean addSubmission(Submission submission) {
+  /** The task is queued within the lock, so no later task of the caller overtakes its request. */
+  private synchronized void addSubmission(Submission submission) {
     submissions.add(submission);
-    return submissions.size() == 1;
+    if (submissions.size() == 1) {
+      raft.executeOnCoreLoop(this::submitWaitingRequests);
+    }
   }
 
   private synchronized List<Submission> removeSubmissions() {

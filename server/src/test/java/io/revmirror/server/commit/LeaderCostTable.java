@@ -196,7 +196,10 @@ public final class LeaderCostTable {
           conflictCount.incrementAndGet();
           sendAttempt(plan, conflict.grantToken());
         }
-        default -> System.err.println("a transaction failed: " + reply);
+        default -> {
+ System.err.println("a transaction failed: " + reply);
+ Runtime.getRuntime().halt(1);
+ }
       }
     }
   }
