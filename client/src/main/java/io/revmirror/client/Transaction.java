@@ -1,5 +1,6 @@
 package io.revmirror.client;
 
+import org.jspecify.annotations.Nullable;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.TransactionId;
 import java.util.function.Consumer;
@@ -10,8 +11,13 @@ import java.util.function.Consumer;
  * listed the indexes, or a query has failed for its index, the creation, drop or change of state of
  * any index counts too.
  *
- * <p>Guards ({@code require...}) and {@link #increment} are evaluated by the leader at the commit's
- * own revision. They read nothing, so they never conflict.
+ * <p>Guards ({@code require...}) and updates ({@link #increment}, {@link #patch}, {@link #addToSet}
+ * and {@link #removeFromSet}) are evaluated by the leader at the commit's own revision. They read
+ * nothing, so they never conflict, unless the body goes on to read an updated row.
+ *
+ * <p>An {@code element} or {@code expected} value is a {@code String}, a {@code Boolean}, a number,
+ * or a {@code List} or {@code Map} of those. It is compared as JSON: the order of members and the
+ * notation of numbers do not matter.
  */
 public interface Transaction extends View {
 
@@ -57,6 +63,51 @@ public interface Transaction extends View {
   }
 
   /**
+   * Applies the JSON Merge Patch (RFC 7396) {@code mergePatch} to the row at a raw key: its members
+   * replace those of the row, objects are merged, and null removes a member. It creates an absent
+   * row.
+   */
+  void patch(byte[] key, String mergePatch);
+
+  /** Applies the JSON Merge Patch {@code mergePatch} to the row, or creates the row from it. */
+  default void patch(Table<?> table, String key, String mergePatch) {
+    patch(table.toRawKey(key), mergePatch);
+  }
+
+  /**
+   * Appends {@code element} to the array at the JSON Pointer {@code pointer} of the row at a raw
+   * key, unless that has an equal element. It creates an absent row or member.
+   */
+  void addToSet(byte[] key, String pointer, Object element);
+
+  /** Appends {@code element} to the array at {@code pointer}, unless that has an equal element. */
+  default void addToSet(Table<?> table, String key, String pointer, Object element) {
+    addToSet(table.toRawKey(key), pointer, element);
+  }
+
+  /**
+   * Removes every element that equals {@code element} from the array at the JSON Pointer {@code
+   * pointer} of the row at a raw key. An absent row or member stays absent.
+   */
+  void removeFromSet(byte[] key, String pointer, Object element);
+
+  /** Removes every element that equals {@code element} from the array at {@code pointer}. */
+  default void removeFromSet(Table<?> table, String key, String pointer, Object element) {
+    removeFromSet(table.toRawKey(key), pointer, element);
+  }
+
+  /**
+   * Rejects the commit unless the row at a raw key exists before it, and has {@code expected} at the
+   * JSON Pointer {@code pointer}. A missing member equals null.
+   */
+  void requireValue(byte[] key, String pointer, @Nullable Object expected);
+
+  /** Rejects the commit unless the row exists before it, with {@code expected} at {@code pointer}. */
+  default void requireValue(Table<?> table, String key, String pointer, @Nullable Object expected) {
+    requireValue(table.toRawKey(key), pointer, expected);
+  }
+
+  /**
    * Rejects the commit unless the row at a raw key has {@code modRevision} before it. An absent row
    * has 0, so a {@code modRevision} of 0 equals {@link #requireAbsent(byte[])}.
    */
@@ -82,7 +133,7 @@ public interface Transaction extends View {
   void requireCountAtLeast(Query<?> indexQuery, long minCount);
 
   /**
-   * Treats the keys that this attempt puts or deletes as read, without fetching their rows. If this
+   * Treats the keys that this attempt writes, other than by an increment, as read, without fetching their rows. If this
    * process abandons the commit or dies, a delayed request then cannot overwrite a later write to
    * them.
    */

@@ -11,6 +11,7 @@ public final class DataCommands {
         GetCommand.class,
         ScanCommand.class,
         PutCommand.class,
+        PatchCommand.class,
         DeleteCommand.class,
         TransactionCommand.class,
         ResolveCommand.class,

@@ -1,5 +1,6 @@
 package io.revmirror.cli.data;
 
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
@@ -42,6 +43,8 @@ record TransactionFile(
       case ModRevision(String key, long expected) ->
           transaction.requireModRevision(Table.RAW, key, expected);
       case Absent(String key) -> transaction.requireAbsent(Table.RAW, key);
+      case Value(String key, String field, JsonNode expected) ->
+          transaction.requireValue(Table.RAW, key, field, toOperand(expected));
       case CountAtMost(String index, Object[] values, long count) ->
           transaction.requireCountAtMost(Table.RAW.getIndex(index).select(values), count);
       case CountAtLeast(String index, Object[] values, long count) ->
@@ -57,13 +60,31 @@ record TransactionFile(
       case Delete(String key) -> transaction.delete(Table.RAW, key);
       case Increment(String key, String field, long by) ->
           transaction.increment(Table.RAW, key, field, by);
+      case Patch(String key, JsonNode value) -> transaction.patch(Table.RAW, key, value.toString());
+      case AddToSet(String key, String field, JsonNode value) ->
+          transaction.addToSet(Table.RAW, key, field, toElement(value));
+      case RemoveFromSet(String key, String field, JsonNode value) ->
+          transaction.removeFromSet(Table.RAW, key, field, toElement(value));
     }
+  }
+
+  private static Object toElement(JsonNode value) {
+    Object element = toOperand(value);
+    if (element == null) {
+      throw new IllegalArgumentException("the value of add_to_set or remove_from_set is null");
+    }
+    return element;
+  }
+
+  private static @Nullable Object toOperand(JsonNode value) {
+    return Json.MAPPER.convertValue(value, Object.class);
   }
 
   @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "op")
   @JsonSubTypes({
     @JsonSubTypes.Type(name = "mod_revision", value = ModRevision.class),
     @JsonSubTypes.Type(name = "absent", value = Absent.class),
+    @JsonSubTypes.Type(name = "value", value = Value.class),
     @JsonSubTypes.Type(name = "count_at_most", value = CountAtMost.class),
     @JsonSubTypes.Type(name = "count_at_least", value = CountAtLeast.class)
   })
@@ -73,6 +94,8 @@ record TransactionFile(
 
   record Absent(String key) implements Guard {}
 
+  record Value(String key, String field, @JsonProperty("equals") JsonNode expected) implements Guard {}
+
   record CountAtMost(String index, Object[] values, long count) implements Guard {}
 
   record CountAtLeast(String index, Object[] values, long count) implements Guard {}
@@ -81,7 +104,10 @@ record TransactionFile(
   @JsonSubTypes({
     @JsonSubTypes.Type(name = "put", value = Put.class),
     @JsonSubTypes.Type(name = "delete", value = Delete.class),
-    @JsonSubTypes.Type(name = "increment", value = Increment.class)
+    @JsonSubTypes.Type(name = "increment", value = Increment.class),
+    @JsonSubTypes.Type(name = "patch", value = Patch.class),
+    @JsonSubTypes.Type(name = "add_to_set", value = AddToSet.class),
+    @JsonSubTypes.Type(name = "remove_from_set", value = RemoveFromSet.class)
   })
   sealed interface Write {}
 
@@ -91,4 +117,10 @@ record TransactionFile(
   record Delete(String key) implements Write {}
 
   record Increment(String key, String field, long by) implements Write {}
+
+  record Patch(String key, JsonNode value) implements Write {}
+
+  record AddToSet(String key, String field, JsonNode value) implements Write {}
+
+  record RemoveFromSet(String key, String field, JsonNode value) implements Write {}
 }

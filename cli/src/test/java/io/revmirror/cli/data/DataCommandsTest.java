@@ -148,6 +148,30 @@ class DataCommandsTest {
   }
 
   @Test
+  void updatesMembersOfARow() throws IOException {
+    runForJson("patch g", "{\"state\": \"open\", \"users\": [\"ann\", 1.50], \"old\": 1}");
+    Path file =
+        writeFile(
+            """
+        {"guards": [{"op": "value", "key": "g", "field": "/state", "equals": "open"},
+                    {"op": "value", "key": "g", "field": "/missing", "equals": null}],
+         "writes": [{"op": "patch", "key": "g", "value": {"state": "closed", "old": null}},
+                    {"op": "add_to_set", "key": "g", "field": "/users", "value": {"id": 7}},
+                    {"op": "remove_from_set", "key": "g", "field": "/users", "value": 1.5}]}
+        """);
+
+    runForJson("txn", file);
+    assertThat(runForError(1, "txn", file)).startsWith("GUARD_FAILED");
+    assertThat(runForError(1, "patch g {")).startsWith("INVALID_VALUE");
+    assertThat(runForJson("get g").findValuesAsText("value"))
+        .containsExactly("{\"state\":\"closed\",\"users\":[\"ann\",{\"id\":7}]}");
+    // Without this refusal, a misspelled guard would require null.
+    Path incomplete =
+        writeFile("{\"guards\": [{\"op\": \"value\", \"key\": \"g\", \"field\": \"/missing\"}]}");
+    assertThat(runForError(1, "txn", incomplete)).contains("equals");
+  }
+
+  @Test
   void commitsATransactionFileOnlyWhileItsGuardsHold() throws IOException {
     runForJson("put old value");
     runForJson("index create by_owner --prefix d/ --field /owner");

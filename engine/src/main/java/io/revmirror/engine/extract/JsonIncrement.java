@@ -56,7 +56,7 @@ public final class JsonIncrement {
   }
 
   /**
-   * Returns false if an increment at {@code pointer} leaves the entries of every row in {@code
+   * Returns false if an edit at {@code pointer} leaves the entries of every row in {@code
    * index} unchanged, also those of an absent row.
    */
   public static boolean mayChangeEntries(String pointer, IndexSpec index) {
@@ -73,7 +73,7 @@ public final class JsonIncrement {
     return FROM_ARRAY_INDEX.matcher(pointer + "/").replaceFirst("/");
   }
 
-  private static JsonPointer compilePointer(String pointer) {
+  static JsonPointer compilePointer(String pointer) {
     IndexField.Json validated = new IndexField.Json(pointer, FieldType.INTEGER);
     long depth = pointer.chars().filter(character -> character == '/').count();
     if (depth > Limits.MAX_JSON_DEPTH) {

@@ -18,6 +18,8 @@ public sealed interface Guard {
       case IndexCountAtLeast.TAG ->
           new IndexCountAtLeast(
               reader.readVarInt(), KeyRange.readFrom(reader), reader.readVarLong());
+      case ValueEquals.TAG ->
+ new ValueEquals(reader.readBytes(), reader.readString(), reader.readBytes());
       default -> throw new MalformedDataException("unknown guard tag " + tag);
     };
   }
@@ -41,6 +43,16 @@ public sealed interface Guard {
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeByte(TAG).writeBytes(key);
+    }
+  }
+
+  /** The row exists, and has the JSON value {@code expected} at a pointer. From V0_6_0 on. */
+  record ValueEquals(byte[] key, String pointer, byte[] expected) implements Guard {
+    private static final int TAG = 4;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG).writeBytes(key).writeString(pointer).writeBytes(expected);
     }
   }
 

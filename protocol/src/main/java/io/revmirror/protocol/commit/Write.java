@@ -1,5 +1,9 @@
 package io.revmirror.protocol.commit;
 
+import io.revmirror.engine.extract.JsonIncrement;
+import io.revmirror.engine.extract.JsonUpdates;
+import io.revmirror.engine.extract.InvalidValueException;
+import org.jspecify.annotations.Nullable;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.codec.MalformedDataException;
@@ -21,6 +25,10 @@ public sealed interface Write {
       case DropIndex.TAG -> new DropIndex(reader.readString());
       case DeleteAbsentKeys.TAG -> new DeleteAbsentKeys(KeyRange.readFrom(reader));
       case PutPrefixEntry.TAG -> new PutPrefixEntry(PrefixEntry.readFrom(reader));
+      case Patch.TAG -> new Patch(reader.readBytes(), reader.readBytes());
+      case AddToSet.TAG -> new AddToSet(reader.readBytes(), reader.readString(), reader.readBytes());
+      case RemoveFromSet.TAG ->
+          new RemoveFromSet(reader.readBytes(), reader.readString(), reader.readBytes());
       default -> throw new MalformedDataException("unknown write tag " + tag);
     };
   }
@@ -62,13 +70,117 @@ public sealed interface Write {
     }
   }
 
+  /** Derives the value of a row from its value at the commit's own revision, so it reads nothing. */
+  sealed interface Update extends Write {
+    byte[] key();
+
+    /** Returns about the size of its arguments apart from the key. */
+    int getOperandBytes();
+
+    /**
+     * Returns the new value. Null stands for an absent row.
+     *
+     * @throws InvalidValueException if the update does not apply to {@code value}
+     */
+    byte @Nullable [] applyTo(byte @Nullable [] value);
+
+    /** Returns false if it leaves the entries of every row in {@code index} unchanged. */
+    boolean mayChangeEntries(IndexSpec index);
+  }
+
+  /** An update of the member at a JSON Pointer. */
+  sealed interface MemberUpdate extends Update {
+    String pointer();
+
+    @Override
+    default boolean mayChangeEntries(IndexSpec index) {
+      return JsonIncrement.mayChangeEntries(pointer(), index);
+    }
+  }
+
   /** Adds {@code delta} to the integer at the JSON Pointer {@code pointer} in a row. */
-  record Increment(byte[] key, String pointer, long delta) implements Write {
+  record Increment(byte[] key, String pointer, long delta) implements MemberUpdate {
     private static final int TAG = 2;
+
+    @Override
+    public int getOperandBytes() {
+      return pointer.length();
+    }
+
+    @Override
+    public byte[] applyTo(byte @Nullable [] value) {
+      return JsonIncrement.addToField(key, value, pointer, delta);
+    }
 
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeByte(TAG).writeBytes(key).writeString(pointer).writeLong(delta);
+    }
+  }
+
+  /** Applies a JSON Merge Patch, from V0_6_0 on. */
+  record Patch(byte[] key, byte[] patch) implements Update {
+    private static final int TAG = 7;
+
+    @Override
+    public int getOperandBytes() {
+      return patch.length;
+    }
+
+    @Override
+    public byte[] applyTo(byte @Nullable [] value) {
+      return JsonUpdates.applyPatch(key, value, patch);
+    }
+
+    /** Even a member that it does not name is removed, if its parent is no object. */
+    @Override
+    public boolean mayChangeEntries(IndexSpec index) {
+      return true;
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG).writeBytes(key).writeBytes(patch);
+    }
+  }
+
+  /** Appends the JSON value {@code element} to an array that lacks it, from V0_6_0 on. */
+  record AddToSet(byte[] key, String pointer, byte[] element) implements MemberUpdate {
+    private static final int TAG = 8;
+
+    @Override
+    public int getOperandBytes() {
+      return pointer.length() + element.length;
+    }
+
+    @Override
+    public byte[] applyTo(byte @Nullable [] value) {
+      return JsonUpdates.addToSet(key, value, pointer, element);
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG).writeBytes(key).writeString(pointer).writeBytes(element);
+    }
+  }
+
+  /** Removes the JSON value {@code element} from an array, from V0_6_0 on. */
+  record RemoveFromSet(byte[] key, String pointer, byte[] element) implements MemberUpdate {
+    private static final int TAG = 9;
+
+    @Override
+    public int getOperandBytes() {
+      return pointer.length() + element.length;
+    }
+
+    @Override
+    public byte @Nullable [] applyTo(byte @Nullable [] value) {
+      return JsonUpdates.removeFromSet(key, value, pointer, element);
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG).writeBytes(key).writeString(pointer).writeBytes(element);
     }
   }
 

@@ -78,7 +78,7 @@ final class SampleValues {
   private List<Object> createList(Class<?> elementClass, String name) {
     return elementClass.isSealed()
         ? Arrays.stream(elementClass.getPermittedSubclasses())
-            .map(subclass -> createValue(subclass, name))
+            .flatMap(subclass -> createList(subclass, name).stream())
             .toList()
         : List.of(createValue(elementClass, name));
   }

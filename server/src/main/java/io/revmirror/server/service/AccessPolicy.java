@@ -147,6 +147,7 @@ final class AccessPolicy {
   private boolean canEvaluateGuard(Guard guard) {
     return switch (guard) {
       case Guard.ModRevisionEquals equals -> identity.canReadKey(equals.key());
+      case Guard.ValueEquals equals -> identity.canReadKey(equals.key());
       case Guard.KeyAbsent absent -> identity.canReadKey(absent.key());
       case Guard.IndexCountAtMost atMost -> canReadSpace(atMost.indexId(), atMost.range());
       case Guard.IndexCountAtLeast atLeast -> canReadSpace(atLeast.indexId(), atLeast.range());
@@ -168,7 +169,7 @@ final class AccessPolicy {
       case Write.Put put -> identity.canReadKey(put.key());
       case Write.Delete delete -> identity.canReadKey(delete.key());
       case Write.DeleteAbsentKeys deletion -> identity.canReadRange(deletion.range());
-      case Write.Increment increment -> identity.canReadKey(increment.key());
+      case Write.Update update -> identity.canReadKey(update.key());
       case Write.CreateIndex _, Write.DropIndex _, Write.PutPrefixEntry _ -> false;
     };
   }

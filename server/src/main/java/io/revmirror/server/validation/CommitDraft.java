@@ -157,15 +157,25 @@ public final class CommitDraft implements RowReader {
     replaceRow(row.key(), row, null);
   }
 
-  void incrementField(byte[] key, String pointer, long delta) {
+  void updateRow(Write.Update update) {
+    byte[] key = update.key();
     checkKey(key);
     StoredRow current = getRow(key);
-    meter.chargeParsing(getValueBytes(current), 1);
+    if (update instanceof Write.Increment) {
+      meter.chargeParsing(getValueBytes(current), 1);
+    } else {
+      meter.chargeJsonTree(getValueBytes(current) + update.getOperandBytes());
+    }
+    byte[] value;
     try {
-      byte[] value = current == null ? null : current.value();
-      putRow(key, JsonIncrement.addToField(key, value, pointer, delta), current);
+      value = update.applyTo(current == null ? null : current.value());
     } catch (InvalidValueException e) {
       throw new CommitException(e);
+    }
+    if (value == null) {
+      deleteRow(key);
+    } else {
+      putRow(key, value, current);
     }
   }
 

@@ -20,6 +20,7 @@ public final class CostMeter {
   private static final int BYTE_READ_NANOS = 1;
   private static final int BYTE_PARSE_NANOS = 2;
   private static final int BYTE_EXTRACTION_NANOS = 2;
+  private static final int BYTE_TREE_NANOS = 25;
   private static final int PRODUCT_TUPLE_NANOS = 100;
   private static final int TREE_SEARCH_NANOS = 1500;
   private static final int CHANGE_VISIT_NANOS = 20;
@@ -112,6 +113,11 @@ public final class CostMeter {
     if (indexCount > 0) {
       charge(valueBytes * (BYTE_PARSE_NANOS + (long) BYTE_EXTRACTION_NANOS * indexCount));
     }
+  }
+
+  /** Charges for parsing JSON into objects, and encoding it again. */
+  void chargeJsonTree(long byteCount) {
+    charge(BYTE_TREE_NANOS * byteCount);
   }
 
   /** Charges for combining array elements into index keys, even if those do not change. */

@@ -33,6 +33,8 @@ public final class RequestSizes {
   private static int getGuardBytes(Guard guard) {
     return switch (guard) {
       case Guard.ModRevisionEquals equals -> equals.key().length;
+      case Guard.ValueEquals equals ->
+ equals.key().length + equals.pointer().length() + equals.expected().length;
       case Guard.KeyAbsent absent -> absent.key().length;
       case Guard.IndexCountAtMost atMost -> getRangeBytes(atMost.range());
       case Guard.IndexCountAtLeast atLeast -> getRangeBytes(atLeast.range());
@@ -44,7 +46,7 @@ public final class RequestSizes {
       case Write.Put put -> put.key().length + put.value().length;
       case Write.Delete delete -> delete.key().length;
       case Write.DeleteAbsentKeys deletion -> getRangeBytes(deletion.range());
-      case Write.Increment increment -> increment.key().length + increment.pointer().length();
+      case Write.Update update -> update.key().length + update.getOperandBytes();
       case Write.CreateIndex create -> create.spec().keyPrefix().length;
       case Write.PutPrefixEntry put -> put.entry().prefix().length + put.entry().payload().length;
       case Write.DropIndex drop -> drop.name().length();

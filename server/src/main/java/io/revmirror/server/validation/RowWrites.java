@@ -6,7 +6,7 @@ import io.revmirror.protocol.commit.Write;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Executes the puts, deletes and increments of a request. */
+/** Executes the puts, deletes and updates of a request. */
 final class RowWrites {
   private static final int PREFETCH_KEY_COUNT = 64;
 
@@ -25,8 +25,7 @@ final class RowWrites {
         case Write.Put put -> draft.putRow(put.key(), put.value());
         case Write.Delete delete -> draft.deleteRow(delete.key());
         case Write.DeleteAbsentKeys deletion -> draft.deleteAbsentKeys(deletion.range());
-        case Write.Increment increment ->
-            draft.incrementField(increment.key(), increment.pointer(), increment.delta());
+        case Write.Update update -> draft.updateRow(update);
         case Write.CreateIndex _, Write.DropIndex _, Write.PutPrefixEntry _ ->
             throw new CommitException(
                 ErrorCode.INVALID_REQUEST,
@@ -43,7 +42,7 @@ final class RowWrites {
       switch (write) {
         case Write.Put put -> keys.add(put.key());
         case Write.Delete delete -> keys.add(delete.key());
-        case Write.Increment increment -> keys.add(increment.key());
+        case Write.Update update -> keys.add(update.key());
         case Write.DeleteAbsentKeys _,
             Write.CreateIndex _,
             Write.DropIndex _,

@@ -1,5 +1,7 @@
 package io.revmirror.server.validation;
 
+import io.revmirror.engine.extract.JsonUpdates;
+import io.revmirror.engine.extract.InvalidValueException;
 import io.revmirror.engine.RowReader;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.KeyRange;
@@ -79,13 +81,14 @@ public final class WriteValidator {
   }
 
   /** Checks the guards on rows and returns the others. */
-  private static List<Guard> checkRowGuards(List<Guard> guards, RowReader rows) {
+  private static List<Guard> checkRowGuards(List<Guard> guards, CommitDraft rows) {
     List<Guard> countGuards = new ArrayList<>();
     for (Guard guard : guards) {
       switch (guard) {
         case Guard.ModRevisionEquals equals ->
             checkModRevision(rows, equals.key(), equals.modRevision());
         case Guard.KeyAbsent absent -> checkModRevision(rows, absent.key(), 0);
+        case Guard.ValueEquals equals -> checkValue(rows, equals);
         case Guard.IndexCountAtMost _, Guard.IndexCountAtLeast _ -> countGuards.add(guard);
       }
     }
@@ -100,6 +103,28 @@ public final class WriteValidator {
           ErrorCode.GUARD_FAILED,
           "key %s is %s, expected %s"
               .formatted(Keys.toDisplayString(key), describeRow(actual), describeRow(expected)));
+    }
+  }
+
+  private static void checkValue(CommitDraft rows, Guard.ValueEquals guard) {
+    StoredRow row = rows.getRow(guard.key());
+    if (row != null) {
+      rows.getMeter().chargeJsonTree((long) row.value().length + guard.expected().length);
+    }
+    try {
+      if (row == null
+          || !JsonUpdates.hasMember(guard.key(), row.value(), guard.pointer(), guard.expected())) {
+        throw new CommitException(
+            ErrorCode.GUARD_FAILED,
+            "key %s %s, expected %s at %s"
+                .formatted(
+                    Keys.toDisplayString(guard.key()),
+                    row == null ? "is absent" : "has another value",
+                    Keys.toDisplayString(guard.expected()),
+                    Keys.toDisplayString(Keys.fromString(guard.pointer()))));
+      }
+    } catch (InvalidValueException e) {
+      throw new CommitException(e);
     }
   }
 

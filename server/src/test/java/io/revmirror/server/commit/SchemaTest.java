@@ -42,6 +42,8 @@ class SchemaTest {
                 + " #/properties/n/maximum");
     putRow("a/2", 6).makeExpensive().expectFailure(INVALID_VALUE);
     session.beginTransaction().addWrite(increment).expectFailure(INVALID_VALUE);
+    Write patch = new Write.Patch(Keys.fromString("a/1"), Keys.fromString("{\"n\":6}"));
+    session.beginTransaction().addWrite(patch).expectFailure(INVALID_VALUE);
     CompletableFuture<?> procedure =
         leader
             .getPipeline()

@@ -1,5 +1,7 @@
 package io.revmirror.client.internal.api;
 
+import org.jspecify.annotations.Nullable;
+import io.revmirror.client.internal.codec.Utf8Codec;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.client.Query;
@@ -71,7 +73,39 @@ final class DefaultTransaction extends DefaultView
 
   @Override
   public void increment(byte[] key, String pointer, long delta) {
-    buffer.incrementField(key.clone(), requireNonNull(pointer, "pointer"), delta);
+    buffer.updateRow(new Write.Increment(key.clone(), requireNonNull(pointer, "pointer"), delta));
+  }
+
+  @Override
+  public void patch(byte[] key, String mergePatch) {
+    byte[] patch = Utf8Codec.encodeText(requireNonNull(mergePatch, "mergePatch"));
+    buffer.updateRow(new Write.Patch(key.clone(), patch));
+  }
+
+  @Override
+  public void addToSet(byte[] key, String pointer, Object element) {
+    buffer.updateRow(
+        new Write.AddToSet(
+            key.clone(),
+            requireNonNull(pointer, "pointer"),
+            JsonOperands.encodeOperand(requireNonNull(element, "element"))));
+  }
+
+  @Override
+  public void removeFromSet(byte[] key, String pointer, Object element) {
+    buffer.updateRow(
+        new Write.RemoveFromSet(
+            key.clone(),
+            requireNonNull(pointer, "pointer"),
+            JsonOperands.encodeOperand(requireNonNull(element, "element"))));
+  }
+
+  @Override
+  public void requireValue(byte[] key, String pointer, @Nullable Object expected) {
+    int pointerBytes = Utf8Codec.encodeText(requireNonNull(pointer, "pointer")).length;
+    byte[] json = JsonOperands.encodeOperand(expected);
+    buffer.addGuard(
+        new Guard.ValueEquals(key.clone(), pointer, json), key.length + pointerBytes + json.length);
   }
 
   @Override

@@ -100,7 +100,7 @@ public final class StreamedOutcomes {
   boolean tryExpectCommit(
       TransactionId transactionId, List<Write> writes, Consumer<Committed> onCommitted) {
     cancelExpectation(transactionId);
-    if (stream == null || !hasPutOrIncrement(writes)) {
+    if (stream == null || !hasPutOrUpdate(writes)) {
       return false;
     }
     addDemand(new StreamDemand(0, transactionId.sessionId()));
@@ -114,9 +114,9 @@ public final class StreamedOutcomes {
   }
 
   /** A commit that changes nothing is not streamed. */
-  private static boolean hasPutOrIncrement(List<Write> writes) {
+  private static boolean hasPutOrUpdate(List<Write> writes) {
     for (Write write : writes) {
-      if (write instanceof Write.Put || write instanceof Write.Increment) {
+      if (write instanceof Write.Put || write instanceof Write.Update) {
         return true;
       }
     }
@@ -132,7 +132,7 @@ public final class StreamedOutcomes {
                     switch (write) {
                       case Write.Put put -> scope.containsKey(put.key());
                       case Write.Delete delete -> scope.containsKey(delete.key());
-                      case Write.Increment increment -> scope.containsKey(increment.key());
+                      case Write.Update update -> scope.containsKey(update.key());
                       default -> false;
                     });
   }

@@ -7,7 +7,6 @@ import io.revmirror.client.internal.read.RowSource;
 import io.revmirror.engine.IndexEntryVisitor;
 import io.revmirror.engine.extract.IndexKeyExtractor;
 import io.revmirror.engine.extract.InvalidValueException;
-import io.revmirror.engine.extract.JsonIncrement;
 import io.revmirror.engine.extract.RowParser;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.KeyRange;
@@ -45,8 +44,8 @@ final class SpaceOverlay {
   private final int space;
   private final KeyRange coveredKeys;
   private final Function<StoredRow, List<byte[]>> indexKeyExtractor;
-  private final Predicate<String> mayChangeEntries;
-  private final Consumer<KeyRange> incrementApplier;
+  private final Predicate<Write.Update> mayChangeEntries;
+  private final Consumer<KeyRange> updateApplier;
   private final RowSource base;
   private final WrittenRows writtenRows;
 
@@ -66,17 +65,17 @@ final class SpaceOverlay {
   private final Queue<byte[]> uncountedKeys = new ArrayDeque<>();
 
   private int addedLogIndex;
-  private int incrementLogIndex;
+  private int updateLogIndex;
 
   /**
-   * {@code incrementApplier} applies the deferred increments of some keys, which reads their rows.
+   * {@code updateApplier} applies the deferred updates of some keys, which reads their rows.
    */
   SpaceOverlay(
-      int space, RowSource base, WrittenRows writtenRows, Consumer<KeyRange> incrementApplier) {
+      int space, RowSource base, WrittenRows writtenRows, Consumer<KeyRange> updateApplier) {
     this.space = space;
     this.base = base;
     this.writtenRows = writtenRows;
-    this.incrementApplier = incrementApplier;
+    this.updateApplier = updateApplier;
     if (space == Keys.ROW_SPACE) {
       coveredKeys = KeyRange.ALL;
       mayChangeEntries = _ -> true;
@@ -84,7 +83,7 @@ final class SpaceOverlay {
     } else {
       IndexDefinition index = requireNonNull(base.getCatalog().findById(space));
       coveredKeys = KeyRange.ofPrefix(index.spec().keyPrefix());
-      mayChangeEntries = pointer -> JsonIncrement.mayChangeEntries(pointer, index.spec());
+      mayChangeEntries = update -> update.mayChangeEntries(index.spec());
       RowParser parser = new RowParser(List.of(index.spec()));
       IndexKeyExtractor extractor = new IndexKeyExtractor(index);
       indexKeyExtractor =
@@ -95,36 +94,36 @@ final class SpaceOverlay {
     }
   }
 
-  /** Applies the increments that may decide which entries {@code range} has. */
-  void applyRelevantIncrements(KeyRange range) {
+  /** Applies the updates that may decide which entries {@code range} has. */
+  void applyRelevantUpdates(KeyRange range) {
     if (space == Keys.ROW_SPACE) {
-      incrementApplier.accept(range);
+      updateApplier.accept(range);
       return;
     }
-    List<Write.Increment> increments = writtenRows.getIncrementLog();
-    for (; incrementLogIndex < increments.size(); incrementLogIndex++) {
-      Write.Increment increment = increments.get(incrementLogIndex);
-      if (coveredKeys.contains(increment.key()) && mayChangeEntries.test(increment.pointer())) {
-        incrementApplier.accept(KeyRange.ofKey(increment.key()));
+    List<Write.Update> updates = writtenRows.getUpdateLog();
+    for (; updateLogIndex < updates.size(); updateLogIndex++) {
+      Write.Update update = updates.get(updateLogIndex);
+      if (coveredKeys.contains(update.key()) && mayChangeEntries.test(update)) {
+        updateApplier.accept(KeyRange.ofKey(update.key()));
       }
     }
   }
 
   /**
    * Visits the entries as of this call, whatever {@code visitor} writes. Unless {@code keysOnly} is
-   * set, their rows include their other increments too.
+   * set, their rows include their other updates too.
    */
   void scanMembers(
       KeyRange range, boolean reverse, long limit, boolean keysOnly, IndexEntryVisitor visitor) {
-    if (!keysOnly && space != Keys.ROW_SPACE && writtenRows.hasDeferredIncrement(coveredKeys)) {
-      // With values, because a remote view then caches the rows that the increments read.
+    if (!keysOnly && space != Keys.ROW_SPACE && writtenRows.hasDeferredUpdate(coveredKeys)) {
+      // With values, because a remote view then caches the rows that the updates read.
       mergeEntries(
           range,
           reverse,
           limit,
           /* keysOnly= */ false,
           (_, row) -> {
-            incrementApplier.accept(KeyRange.ofKey(row.key()));
+            updateApplier.accept(KeyRange.ofKey(row.key()));
             return true;
           });
     }

@@ -113,7 +113,7 @@ public final class TransactionBuffer implements SourceView {
     if (writtenRows.isEmpty()) {
       return readBaseRow(key);
     }
-    applyIncrements(KeyRange.ofKey(key));
+    applyUpdates(KeyRange.ofKey(key));
     if (!writtenRows.containsKey(key)) {
       return readBaseRow(key);
     }
@@ -188,11 +188,15 @@ public final class TransactionBuffer implements SourceView {
     readSet.addKey(Write.DeleteAbsentKeys.getConflictKey());
   }
 
-  public void incrementField(byte[] key, String pointer, long delta) {
-    RequestLimits.checkRow(key, 0);
-    Write.Increment increment = new Write.Increment(key, pointer, delta);
-    addWrite(increment, key.length + Utf8Codec.encodeText(pointer).length);
-    writtenRows.deferIncrement(increment);
+  public void updateRow(Write.Update update) {
+    RequestLimits.checkRow(update.key(), 0);
+    int byteCount = update.key().length + update.getOperandBytes();
+    if (update instanceof Write.MemberUpdate member) {
+      // This refuses a malformed pointer, and counts its bytes instead of its characters.
+      byteCount += Utf8Codec.encodeText(member.pointer()).length - member.pointer().length();
+    }
+    addWrite(update, byteCount);
+    writtenRows.deferUpdate(update);
   }
 
   public void addIndexWrite(Write write, String indexName) {
@@ -311,6 +315,8 @@ public final class TransactionBuffer implements SourceView {
       readSet.addKey(put.key());
     } else if (write instanceof Write.Delete delete) {
       readSet.addKey(delete.key());
+    } else if (write instanceof Write.Update update && !(update instanceof Write.Increment)) {
+      readSet.addKey(update.key());
     }
   }
 
@@ -338,13 +344,13 @@ public final class TransactionBuffer implements SourceView {
     SourceView baseView = getBase();
     SpaceOverlay overlay =
         overlays.computeIfAbsent(
-            space, _ -> new SpaceOverlay(space, baseView, writtenRows, this::applyIncrements));
-    overlay.applyRelevantIncrements(range);
+            space, _ -> new SpaceOverlay(space, baseView, writtenRows, this::applyUpdates));
+    overlay.applyRelevantUpdates(range);
     return overlay;
   }
 
-  private void applyIncrements(KeyRange keys) {
-    writtenRows.applyIncrements(keys, this::readBaseRow);
+  private void applyUpdates(KeyRange keys) {
+    writtenRows.applyUpdates(keys, this::readBaseRow);
   }
 
   private SourceView getBase() {

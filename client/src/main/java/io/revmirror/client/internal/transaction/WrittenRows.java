@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.revmirror.client.internal.Failures;
 import io.revmirror.engine.extract.InvalidValueException;
-import io.revmirror.engine.extract.JsonIncrement;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.StoredRow;
@@ -19,8 +18,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows as an attempt has written them. An increment stays deferred until its row is read, so
- * that an increment alone adds nothing to the read set.
+ * The rows as an attempt has written them. An update stays deferred until its row is read, so
+ * that an update alone adds nothing to the read set.
  */
 final class WrittenRows {
   /** {@code row} is null for a deleted key. */
@@ -28,18 +27,18 @@ final class WrittenRows {
 
   private final Map<byte[], WrittenRow> rows = new TreeMap<>(Keys.ORDER);
 
-  private final NavigableMap<byte[], List<Write.Increment>> deferredIncrements =
+  private final NavigableMap<byte[], List<Write.Update>> deferredUpdates =
       new TreeMap<>(Keys.ORDER);
 
   /** The key of each change to {@code rows}, from which overlays catch up. */
   private final List<byte[]> log = new ArrayList<>();
 
-  /** Every increment, deferred or not, from which overlays catch up. */
-  private final List<Write.Increment> incrementLog = new ArrayList<>();
+  /** Every update, deferred or not, from which overlays catch up. */
+  private final List<Write.Update> updateLog = new ArrayList<>();
 
   /** Records a put or, if {@code value} is null, a delete. */
   void setValue(byte[] key, byte @Nullable [] value) {
-    deferredIncrements.remove(key);
+    deferredUpdates.remove(key);
     StoredRow row = value == null ? null : new StoredRow(key, value, 0, 0, 0);
     rows.compute(
         key,
@@ -48,30 +47,30 @@ final class WrittenRows {
     log.add(key);
   }
 
-  void deferIncrement(Write.Increment increment) {
-    deferredIncrements.computeIfAbsent(increment.key(), _ -> new ArrayList<>()).add(increment);
-    incrementLog.add(increment);
+  void deferUpdate(Write.Update update) {
+    deferredUpdates.computeIfAbsent(update.key(), _ -> new ArrayList<>()).add(update);
+    updateLog.add(update);
   }
 
-  List<Write.Increment> getIncrementLog() {
-    return incrementLog;
+  List<Write.Update> getUpdateLog() {
+    return updateLog;
   }
 
-  boolean hasDeferredIncrement(KeyRange keys) {
-    return !keys.selectEntries(deferredIncrements).isEmpty();
+  boolean hasDeferredUpdate(KeyRange keys) {
+    return !keys.selectEntries(deferredUpdates).isEmpty();
   }
 
-  /** Applies the deferred increments in {@code keys}; {@code baseReader} gives unwritten rows. */
-  void applyIncrements(KeyRange keys, Function<byte[], @Nullable StoredRow> baseReader) {
-    if (deferredIncrements.isEmpty()) {
+  /** Applies the deferred updates in {@code keys}; {@code baseReader} gives unwritten rows. */
+  void applyUpdates(KeyRange keys, Function<byte[], @Nullable StoredRow> baseReader) {
+    if (deferredUpdates.isEmpty()) {
       return;
     }
-    for (byte[] key : List.copyOf(selectRange(deferredIncrements.navigableKeySet(), keys))) {
+    for (byte[] key : List.copyOf(selectRange(deferredUpdates.navigableKeySet(), keys))) {
       StoredRow row = containsKey(key) ? getRow(key) : baseReader.apply(key);
       byte[] value = row == null ? null : row.value();
       try {
-        for (Write.Increment increment : requireNonNull(deferredIncrements.get(key))) {
-          value = JsonIncrement.addToField(key, value, increment.pointer(), increment.delta());
+        for (Write.Update update : requireNonNull(deferredUpdates.get(key))) {
+          value = update.applyTo(value);
         }
       } catch (InvalidValueException e) {
         throw Failures.fromInvalidValue(e);
@@ -97,7 +96,7 @@ final class WrittenRows {
   }
 
   boolean isEmpty() {
-    return rows.isEmpty() && deferredIncrements.isEmpty();
+    return rows.isEmpty() && deferredUpdates.isEmpty();
   }
 
   int getLogSize() {

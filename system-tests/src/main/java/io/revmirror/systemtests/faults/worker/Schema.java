@@ -23,6 +23,8 @@ import java.util.stream.Stream;
 
 /** The table and indexes of one run. A namespace keeps them apart from other data in the store. */
 public final class Schema {
+  static final String COUNTER_VALUE_PREFIX = "{\"count\":";
+
   private final String namespace;
   private final Table<String> table;
 
@@ -111,7 +113,9 @@ public final class Schema {
 
   void applyMutation(Transaction transaction, Mutation write) {
     String value = write.value();
-    if (value != null) {
+    if (value != null && value.startsWith(COUNTER_VALUE_PREFIX)) {
+      transaction.patch(table, write.key(), value); // A counter has no other member.
+    } else if (value != null) {
       transaction.put(table, write.key(), value);
     } else if (write.delta() != 0) {
       transaction.increment(table, write.key(), "/count", write.delta());

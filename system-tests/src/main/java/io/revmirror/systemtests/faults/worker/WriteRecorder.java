@@ -140,9 +140,15 @@ final class WriteRecorder {
               List.of(new CountGuard(items.chooseEntry(Items.OWNER), 2)),
               List.of(
                   writes.getFirst(),
-                  Mutation.ofIncrement(items.getCounterKey(), random.nextInt(1, 10))));
+                  chooseCounterWrite(items.getCounterKey(), random)));
       default -> new Plan(items.chooseSelections(), List.of(), List.of(), writes);
     };
+  }
+
+  private static Mutation chooseCounterWrite(String key, RandomGenerator random) {
+    return random.nextInt(4) == 0
+        ? Mutation.ofPut(key, Schema.COUNTER_VALUE_PREFIX + random.nextInt(1000) + "}")
+        : Mutation.ofIncrement(key, random.nextInt(1, 10));
   }
 
   private ExpectedRow readExpectedRow(String key) {

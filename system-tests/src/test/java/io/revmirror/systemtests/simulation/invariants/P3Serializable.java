@@ -43,6 +43,9 @@ final class P3Serializable extends Invariant {
     if (write instanceof ItemWrite.RevisionGuard guard) {
       RowImage row = model.getState(revision - 1).findRow(guard.key());
       requireEqual(guard.modRevision(), row == null ? 0L : row.modRevision(), guard, revision);
+    } else if (write instanceof ItemWrite.TagUpdate update) {
+      RowImage row = model.getState(revision - 1).findRow(update.key());
+      requireEqual(true, row != null && row.json().contains("\"padding\":\"\""), update, revision);
     } else if (write instanceof ItemWrite.QuotaGuard guard) {
       long count =
           (Long)

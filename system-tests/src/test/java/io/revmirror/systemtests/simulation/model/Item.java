@@ -1,5 +1,6 @@
 package io.revmirror.systemtests.simulation.model;
 
+import java.util.ArrayList;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -8,7 +9,7 @@ import java.util.List;
 /**
  * The value of a row, as an application holds it.
  *
- * @param owner null for a row that an increment created, which has a counter only
+ * @param owner null for a row that an increment or a patch created, which has a counter only
  * @param year null if the member is missing
  */
 public record Item(
@@ -33,6 +34,16 @@ public record Item(
       json.put("padding", "x".repeat(paddingLength));
     }
     return json.put("counter", counter).toString();
+  }
+
+  Item updateTags(Tag tag, boolean isAddition) {
+    List<Tag> updated = new ArrayList<>(tags);
+    if (!isAddition) {
+      updated.removeIf(tag::equals);
+    } else if (!tags.contains(tag)) {
+      updated.add(tag);
+    }
+    return new Item(owner, year, updated, serial, paddingLength, counter);
   }
 
   Item addToCounter(long delta) {

@@ -59,13 +59,23 @@ public final class ModelState {
         case ItemWrite.Put(String key, Item item) -> next.put(key, createRow(key, item, revision));
         case ItemWrite.Delete(String key) -> next.remove(key);
         case ItemWrite.Increment(String key, long delta) -> {
-          Item item = rows.containsKey(key) ? rows.get(key).item() : Item.EMPTY;
+          Item item = getItem(key);
           next.put(key, createRow(key, item.addToCounter(delta), revision));
         }
+        case ItemWrite.CounterPatch(String key, long counter) -> {
+          Item item = getItem(key);
+          next.put(key, createRow(key, item.addToCounter(counter - item.counter()), revision));
+        }
+        case ItemWrite.TagUpdate(String key, Item.Tag tag, boolean isAddition) ->
+            next.put(key, createRow(key, getItem(key).updateTags(tag, isAddition), revision));
         case ItemWrite.RevisionGuard _, ItemWrite.QuotaGuard _ -> {}
       }
     }
     return new ModelState(next);
+  }
+
+  private Item getItem(String key) {
+    return rows.containsKey(key) ? rows.get(key).item() : Item.EMPTY;
   }
 
   private ModelRow createRow(String key, Item item, long revision) {

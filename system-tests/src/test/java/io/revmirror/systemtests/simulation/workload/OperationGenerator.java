@@ -70,9 +70,11 @@ final class OperationGenerator {
   }
 
   private ItemWrite drawWrite(String key) {
-    return switch (random.nextInt(5)) {
-      case 0 -> new ItemWrite.Delete(key);
-      case 1 -> new ItemWrite.Increment(key, random.nextInt(1, 100));
+    return switch (random.nextInt(15)) {
+      case 0, 1, 2 -> new ItemWrite.Delete(key);
+      case 3, 4 -> new ItemWrite.Increment(key, random.nextInt(1, 100));
+      case 5 -> new ItemWrite.CounterPatch(key, random.nextInt(1000));
+      case 6 -> new ItemWrite.TagUpdate(key, drawTag(), random.nextBoolean());
       default -> new ItemWrite.Put(key, drawItem());
     };
   }

@@ -67,6 +67,9 @@ final class Schema {
       case ItemWrite.Delete delete -> transaction.delete(ITEMS, delete.key());
       case ItemWrite.Increment increment ->
           transaction.increment(ITEMS, increment.key(), "/counter", increment.delta());
+      case ItemWrite.CounterPatch patch ->
+          transaction.patch(ITEMS, patch.key(), "{\"counter\":" + patch.counter() + "}");
+      case ItemWrite.TagUpdate update -> updateTags(transaction, update);
       case ItemWrite.RevisionGuard guard when guard.modRevision() == 0 ->
           transaction.requireAbsent(ITEMS, guard.key());
       case ItemWrite.RevisionGuard guard ->
@@ -74,6 +77,18 @@ final class Schema {
       case ItemWrite.QuotaGuard guard ->
           transaction.requireCountAtMost(
               selectEntry(ItemIndex.OWNER, guard.owner()), guard.maxCount());
+    }
+  }
+
+  private static void updateTags(Transaction transaction, ItemWrite.TagUpdate update) {
+    Map<String, Object> tag = new LinkedHashMap<>();
+    tag.put("name", update.tag().name());
+    tag.put("weight", update.tag().weight());
+    transaction.requireValue(ITEMS, update.key(), "/padding", "");
+    if (update.isAddition()) {
+      transaction.addToSet(ITEMS, update.key(), "/tags", tag);
+    } else {
+      transaction.removeFromSet(ITEMS, update.key(), "/tags", tag);
     }
   }
 

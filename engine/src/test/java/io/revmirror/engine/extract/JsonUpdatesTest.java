@@ -1,0 +1,104 @@
+package io.revmirror.engine.extract;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.revmirror.engine.model.Limits;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** In the tables, an empty cell is an absent row, and {@code '} stands for a double quote. */
+class JsonUpdatesTest {
+  private static final byte[] KEY = {'k'};
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {'x':1,'y':2}          | {'x':3}                    | {'x':3,'y':2}
+          {'x':1,'y':2}          | {'x':null,'z':null}        | {'y':2}
+          {'x':{'p':1,'q':2}}    | {'x':{'p':null,'r':[null]}} | {'x':{'q':2,'r':[null]}}
+          {'x':[{'p':1}]}        | {'x':[2]}                  | {'x':[2]}
+          {'x':5}                | {'x':{'p':{'q':null}}}     | {'x':{'p':{}}}
+          {'x':null}             | {'y':'null'}               | {'x':null,'y':'null'}
+          [1]                    | {'x':1}                    | {'x':1}
+          {'x':1}                | 'text'                     | 'text'
+          {'x':1}                | null                       | null
+                                 | {'x':1,'y':null}           | {'x':1}
+          { 'é\\'' : 1.50E+3, 'y' : '\\u00e9\\\\' } | {}       | {'é\\'':1.50E+3,'y':'\\u00e9\\\\'}
+          """)
+  void patchIsMergedByRfc7396(String value, String patch, String expected) {
+    assertThat(JsonUpdates.applyPatch(KEY, toJson(value), toJson(patch)))
+        .asString(UTF_8)
+        .isEqualTo(expected.replace('\'', '"'));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {'s':['a']}           | /s     | 'b'           | {'s':['a','b']}       | {'s':['a']}
+          {'s':['a','b','a']}   | /s     | '\\u0061'     | {'s':['a','b','a']}   | {'s':['b']}
+          {'s':[100,'1e2']}     | /s     | 1.0e2         | {'s':[100,'1e2']}     | {'s':['1e2']}
+          {'s':[0,true]}        | /s     | -0.0          | {'s':[0,true]}        | {'s':[true]}
+          {'s':[true]}          | /s     | 'true'        | {'s':[true,'true']}   | {'s':[true]}
+          {'s':[9007199254740993]} | /s  | 9007199254740992 | {'s':[9007199254740993,9007199254740992]} | {'s':[9007199254740993]}
+          {'s':[{'p':1,'q':2}]} | /s     | {'q':2,'p':1} | {'s':[{'p':1,'q':2}]} | {'s':[]}
+          {'s':null}            | /s     | 1             | {'s':[1]}             | {'s':null}
+          {'a':[{'s':[1]}]}     | /a/0/s | 1             | {'a':[{'s':[1]}]}     | {'a':[{'s':[]}]}
+                                | /a~1b/s | 1            | {'a/b':{'s':[1]}}     |
+          """)
+  void arrayIsUpdatedAsASet(
+      String value, String pointer, String element, String afterAddition, String afterRemoval) {
+    assertThat(JsonUpdates.addToSet(KEY, toJson(value), pointer, toJson(element)))
+        .isEqualTo(toJson(afterAddition));
+    assertThat(JsonUpdates.removeFromSet(KEY, toJson(value), pointer, toJson(element)))
+        .isEqualTo(toJson(afterRemoval));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {'s':'a'}        | /s     | 1   | the member has type string, expected array
+          {'s':1}          | /s/t   | 1   | the parent of /t has type integer, expected object
+          {'s':[{'t':[]}]} | /s/t   | 1   | the array has no element t
+          {'s':[[]]}       | /s/1   | 1   | the array has no element 1
+          {'s':[],'s':[]}  | /s     | 1   | invalid JSON
+          text             | /s     | 1   | invalid JSON
+          {'s':[]}         | /s     | 1 2 | invalid JSON
+          {'s':[]}         | s      | 1   | pointer
+          """)
+  void mismatchIsRefusedInsteadOfIgnored(
+      String value, String pointer, String element, String expectedCause) {
+    assertThatThrownBy(() -> JsonUpdates.addToSet(KEY, toJson(value), pointer, toJson(element)))
+        .isInstanceOf(InvalidValueException.class)
+        .hasMessageContainingAll("key k", expectedCause);
+    assertThatThrownBy(
+            () -> JsonUpdates.removeFromSet(KEY, toJson(value), pointer, toJson(element)))
+        .isInstanceOf(InvalidValueException.class)
+        .hasMessageContainingAll("key k", expectedCause);
+  }
+
+  @Test
+  void resultStaysWithinTheNestingLimit() {
+    String deepest = "/a".repeat(Limits.MAX_JSON_DEPTH - 1);
+    byte[] value = JsonUpdates.addToSet(KEY, null, deepest, toJson("1"));
+
+    assertThat(JsonUpdates.hasMember(KEY, value, deepest, toJson("[1]"))).isTrue();
+    assertThatThrownBy(() -> JsonUpdates.addToSet(KEY, value, deepest, toJson("[]")))
+        .hasMessageContaining("nesting limit");
+  }
+
+  private static byte[] toJson(String text) {
+    return text == null ? null : text.replace('\'', '"').getBytes(UTF_8);
+  }
+}

@@ -1,0 +1,26 @@
+# Updates at the leader
+
+## Problem
+
+A row that every transaction reads and writes takes one commit for each commit latency, about 120 a second. An increment avoided the read for counters, but nothing did for a group's
+members or a row's state.
+
+## Decisions
+
+`patch`, `addToSet` and `removeFromSet` are `Write.Update`s, as `increment` now is. The leader turns each into a put, so the log, the stream, backups and 0.5.0 mirrors need no change,
+and indexes, schemas and quotas see the result. The client applies the same code when a body reads what it has updated.
+
+| Question | Choice | Reason |
+|---|---|---|
+| How a value is edited | A small tree over Jackson's streaming parser | The engine has no databind. Splicing bytes, as an increment does, would parse a nested value again at each level. The tree keeps the order of members and the bytes of every scalar. |
+| Equality of numbers | By value, as digits and an exponent | Mappers write `1` and `1.0` for the same field. `BigDecimal.stripTrailingZeros` is quadratic, and a double would confuse ids above 2^53. |
+| Types of an element in Java | Strings, booleans, numbers, lists and maps | Mappers differ on enums and times. With another encoding, a removal would succeed and leave the permission. |
+| A member of the wrong type | `INVALID_VALUE`, also for a removal | For the same reason. |
+| A removal from an absent row | It stays absent | A revocation must not create a row. It counts as a delete of an absent key. |
+| `requireValue` on an absent row | It fails, also for null | It is then also the guard that a row exists. |
+| Which indexes a patch may change | All | RFC 7396 replaces a parent that is no object, which can remove entries of members that the patch does not name. A body that queries such an index after a patch therefore reads the row. |
+| `validateWrittenKeys` | Covers the new updates | A delayed `addToSet` could otherwise undo a later removal. Increments commute, and stay outside. |
+
+## Speed
+
+HOT
