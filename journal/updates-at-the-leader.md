@@ -23,4 +23,13 @@ and indexes, schemas and quotas see the result. The client applies the same code
 
 ## Speed
 
-HOT
+`HotRowTable`, one run on six cores that a simulation shared. Each commit has a guard, an addition and a removal on one indexed row, and 100 are in flight. None was retried.
+
+| Elements of the set | Size of the row | Commits a second, last two rounds |
+|---|---|---|
+| 10 | 130 B | 15,091, 14,537 |
+| 100 | 1 KB | 6,735, 7,958 |
+| 1,000 | 11 KB | 565, 660 |
+
+Every update parses the whole row, and every commit replicates it. At 11 KB the three operations exceed the limit of the core loop, so a worker evaluates them, at the background rate.
+Sharing one tree among a commit's operations would save at most two thirds of that. A set of that size is better stored as one row for each element.

@@ -1,9 +1,9 @@
 package io.revmirror.client;
 
-import org.jspecify.annotations.Nullable;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.TransactionId;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt of a transaction. Gets, queries and counts include its earlier writes. The commit is
@@ -97,12 +97,14 @@ public interface Transaction extends View {
   }
 
   /**
-   * Rejects the commit unless the row at a raw key exists before it, and has {@code expected} at the
-   * JSON Pointer {@code pointer}. A missing member equals null.
+   * Rejects the commit unless the row at a raw key exists before it, and has {@code expected} at
+   * the JSON Pointer {@code pointer}. A missing member equals null.
    */
   void requireValue(byte[] key, String pointer, @Nullable Object expected);
 
-  /** Rejects the commit unless the row exists before it, with {@code expected} at {@code pointer}. */
+  /**
+   * Rejects the commit unless the row exists before it, with {@code expected} at {@code pointer}.
+   */
   default void requireValue(Table<?> table, String key, String pointer, @Nullable Object expected) {
     requireValue(table.toRawKey(key), pointer, expected);
   }
@@ -133,9 +135,9 @@ public interface Transaction extends View {
   void requireCountAtLeast(Query<?> indexQuery, long minCount);
 
   /**
-   * Treats the keys that this attempt writes, other than by an increment, as read, without fetching their rows. If this
-   * process abandons the commit or dies, a delayed request then cannot overwrite a later write to
-   * them.
+   * Treats the keys that this attempt writes, other than by an increment, as read, without fetching
+   * their rows. If this process abandons the commit or dies, a delayed request then cannot
+   * overwrite a later write to them.
    */
   void validateWrittenKeys();
 

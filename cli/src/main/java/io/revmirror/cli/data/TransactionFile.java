@@ -1,6 +1,5 @@
 package io.revmirror.cli.data;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
@@ -15,6 +14,7 @@ import io.revmirror.client.Transaction;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The JSON input of the {@code txn} command. */
 record TransactionFile(
@@ -94,7 +94,8 @@ record TransactionFile(
 
   record Absent(String key) implements Guard {}
 
-  record Value(String key, String field, @JsonProperty("equals") JsonNode expected) implements Guard {}
+  record Value(String key, String field, @JsonProperty("equals") JsonNode expected)
+      implements Guard {}
 
   record CountAtMost(String index, Object[] values, long count) implements Guard {}
 

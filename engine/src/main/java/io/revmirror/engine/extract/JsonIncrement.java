@@ -56,8 +56,8 @@ public final class JsonIncrement {
   }
 
   /**
-   * Returns false if an edit at {@code pointer} leaves the entries of every row in {@code
-   * index} unchanged, also those of an absent row.
+   * Returns false if an edit at {@code pointer} leaves the entries of every row in {@code index}
+   * unchanged, also those of an absent row.
    */
   public static boolean mayChangeEntries(String pointer, IndexSpec index) {
     String path = truncateAtArrayIndex(pointer);

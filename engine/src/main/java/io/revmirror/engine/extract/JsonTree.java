@@ -88,7 +88,11 @@ sealed interface JsonTree {
             ? (int) parser.currentLocation().getByteOffset()
             : start + text.length();
     return new Scalar(
-        token, token.isNumeric() ? formatNumber(parser.getDecimalValue()) : text, document, start, end);
+        token,
+        token.isNumeric() ? formatNumber(parser.getDecimalValue()) : text,
+        document,
+        start,
+        end);
   }
 
   /** {@link BigDecimal#stripTrailingZeros} would take quadratic time. */

@@ -25,11 +25,15 @@ public final class JsonUpdates {
   public static byte[] applyPatch(byte[] key, byte @Nullable [] value, byte[] patch) {
     JsonTree changes = describeFailure("parse the patch for", "", key, () -> parseValue(patch));
     return describeFailure(
-        "patch the value of", "", key, () -> mergePatch(parseValue(value), changes).encodeDocument());
+        "patch the value of",
+        "",
+        key,
+        () -> mergePatch(parseValue(value), changes).encodeDocument());
   }
 
   /** Appends {@code element} to the array at {@code pointer}, unless it has an equal one. */
-  public static byte[] addToSet(byte[] key, byte @Nullable [] value, String pointer, byte[] element) {
+  public static byte[] addToSet(
+      byte[] key, byte @Nullable [] value, String pointer, byte[] element) {
     return describeFailure(
         "add to",
         pointer,

@@ -19,7 +19,7 @@ public sealed interface Guard {
           new IndexCountAtLeast(
               reader.readVarInt(), KeyRange.readFrom(reader), reader.readVarLong());
       case ValueEquals.TAG ->
- new ValueEquals(reader.readBytes(), reader.readString(), reader.readBytes());
+          new ValueEquals(reader.readBytes(), reader.readString(), reader.readBytes());
       default -> throw new MalformedDataException("unknown guard tag " + tag);
     };
   }

@@ -1,15 +1,15 @@
 package io.revmirror.protocol.commit;
 
-import io.revmirror.engine.extract.JsonIncrement;
-import io.revmirror.engine.extract.JsonUpdates;
-import io.revmirror.engine.extract.InvalidValueException;
-import org.jspecify.annotations.Nullable;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.codec.MalformedDataException;
+import io.revmirror.engine.extract.InvalidValueException;
+import io.revmirror.engine.extract.JsonIncrement;
+import io.revmirror.engine.extract.JsonUpdates;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.PrefixEntry;
+import org.jspecify.annotations.Nullable;
 
 /** One operation of a commit. */
 public sealed interface Write {
@@ -26,7 +26,8 @@ public sealed interface Write {
       case DeleteAbsentKeys.TAG -> new DeleteAbsentKeys(KeyRange.readFrom(reader));
       case PutPrefixEntry.TAG -> new PutPrefixEntry(PrefixEntry.readFrom(reader));
       case Patch.TAG -> new Patch(reader.readBytes(), reader.readBytes());
-      case AddToSet.TAG -> new AddToSet(reader.readBytes(), reader.readString(), reader.readBytes());
+      case AddToSet.TAG ->
+          new AddToSet(reader.readBytes(), reader.readString(), reader.readBytes());
       case RemoveFromSet.TAG ->
           new RemoveFromSet(reader.readBytes(), reader.readString(), reader.readBytes());
       default -> throw new MalformedDataException("unknown write tag " + tag);
@@ -70,7 +71,9 @@ public sealed interface Write {
     }
   }
 
-  /** Derives the value of a row from its value at the commit's own revision, so it reads nothing. */
+  /**
+   * Derives the value of a row from its value at the commit's own revision, so it reads nothing.
+   */
   sealed interface Update extends Write {
     byte[] key();
 

@@ -21,7 +21,9 @@
  * <p><b>Validation</b> (packages {@code validation} and {@code session}). Everything is checked
  * against the <em>pending state</em>: the published rows, plus the commits that this leader has
  * accepted since. A request is deduplicated by its session, its reads are compared with the recent
- * changes, and its guards and writes give a {@code ChangeSet}, which includes the index entries. A client loop has usually prepared that, encoded and with the hashes of the reads, so the core loop only proves that it is current.
+ * changes, and its guards and writes give a {@code ChangeSet}, which includes the index entries. A
+ * client loop has usually prepared that, encoded and with the hashes of the reads, so the core loop
+ * only proves that it is current.
  *
  * <p><b>Decision</b> (package {@code decision}). The {@code Committer} checks a valid change set
  * against the quotas, the locks and the caller's admission, and alone appends it to the open batch.

@@ -4,7 +4,6 @@ import io.revmirror.engine.RowReader;
 import io.revmirror.engine.RowVisitor;
 import io.revmirror.engine.batch.EtcdDeletion;
 import io.revmirror.engine.extract.InvalidValueException;
-import io.revmirror.engine.extract.JsonIncrement;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;

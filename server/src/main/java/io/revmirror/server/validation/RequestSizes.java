@@ -34,7 +34,7 @@ public final class RequestSizes {
     return switch (guard) {
       case Guard.ModRevisionEquals equals -> equals.key().length;
       case Guard.ValueEquals equals ->
- equals.key().length + equals.pointer().length() + equals.expected().length;
+          equals.key().length + equals.pointer().length() + equals.expected().length;
       case Guard.KeyAbsent absent -> absent.key().length;
       case Guard.IndexCountAtMost atMost -> getRangeBytes(atMost.range());
       case Guard.IndexCountAtLeast atLeast -> getRangeBytes(atLeast.range());

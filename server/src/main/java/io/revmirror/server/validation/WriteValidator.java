@@ -1,8 +1,8 @@
 package io.revmirror.server.validation;
 
-import io.revmirror.engine.extract.JsonUpdates;
-import io.revmirror.engine.extract.InvalidValueException;
 import io.revmirror.engine.RowReader;
+import io.revmirror.engine.extract.InvalidValueException;
+import io.revmirror.engine.extract.JsonUpdates;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;

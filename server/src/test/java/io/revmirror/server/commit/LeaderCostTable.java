@@ -197,9 +197,9 @@ public final class LeaderCostTable {
           sendAttempt(plan, conflict.grantToken());
         }
         default -> {
- System.err.println("a transaction failed: " + reply);
- Runtime.getRuntime().halt(1);
- }
+          System.err.println("a transaction failed: " + reply);
+          Runtime.getRuntime().halt(1);
+        }
       }
     }
   }

@@ -1,12 +1,11 @@
 package io.revmirror.client.internal.api;
 
-import org.jspecify.annotations.Nullable;
-import io.revmirror.client.internal.codec.Utf8Codec;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.client.Query;
 import io.revmirror.client.Table;
 import io.revmirror.client.Transaction;
+import io.revmirror.client.internal.codec.Utf8Codec;
 import io.revmirror.client.internal.transaction.RangeDeletions;
 import io.revmirror.client.internal.transaction.ReadRevisionSource;
 import io.revmirror.client.internal.transaction.TransactionBuffer;
@@ -20,6 +19,7 @@ import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.protocol.commit.Write;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The typed writes and guards of one attempt. Arrays from the caller are copied. */
 final class DefaultTransaction extends DefaultView

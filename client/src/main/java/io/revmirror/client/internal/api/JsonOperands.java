@@ -28,7 +28,8 @@ final class JsonOperands {
     }
     return switch (value) {
       case null -> "null";
-      case String text -> '"' + new String(JsonStringEncoder.getInstance().quoteAsString(text)) + '"';
+      case String text ->
+          '"' + new String(JsonStringEncoder.getInstance().quoteAsString(text)) + '"';
       case Boolean _, Byte _, Short _, Integer _, Long _, BigInteger _, BigDecimal _ ->
           value.toString();
       case Double number when Double.isFinite(number) -> number.toString();

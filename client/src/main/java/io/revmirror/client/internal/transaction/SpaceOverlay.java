@@ -67,9 +67,7 @@ final class SpaceOverlay {
   private int addedLogIndex;
   private int updateLogIndex;
 
-  /**
-   * {@code updateApplier} applies the deferred updates of some keys, which reads their rows.
-   */
+  /** {@code updateApplier} applies the deferred updates of some keys, which reads their rows. */
   SpaceOverlay(
       int space, RowSource base, WrittenRows writtenRows, Consumer<KeyRange> updateApplier) {
     this.space = space;

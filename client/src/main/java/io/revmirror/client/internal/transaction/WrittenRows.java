@@ -18,8 +18,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows as an attempt has written them. An update stays deferred until its row is read, so
- * that an update alone adds nothing to the read set.
+ * The rows as an attempt has written them. An update stays deferred until its row is read, so that
+ * an update alone adds nothing to the read set.
  */
 final class WrittenRows {
   /** {@code row} is null for a deleted key. */

@@ -138,9 +138,7 @@ final class WriteRecorder {
               List.of(),
               List.of(),
               List.of(new CountGuard(items.chooseEntry(Items.OWNER), 2)),
-              List.of(
-                  writes.getFirst(),
-                  chooseCounterWrite(items.getCounterKey(), random)));
+              List.of(writes.getFirst(), chooseCounterWrite(items.getCounterKey(), random)));
       default -> new Plan(items.chooseSelections(), List.of(), List.of(), writes);
     };
   }

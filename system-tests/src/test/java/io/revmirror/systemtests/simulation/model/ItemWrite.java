@@ -10,7 +10,9 @@ public sealed interface ItemWrite {
 
   record CounterPatch(String key, long counter) implements ItemWrite {}
 
-  /** Adds or removes {@code tag}, under a guard that the row has a padding, and that it is empty. */
+  /**
+   * Adds or removes {@code tag}, under a guard that the row has a padding, and that it is empty.
+   */
   record TagUpdate(String key, Item.Tag tag, boolean isAddition) implements ItemWrite {}
 
   /** Holds before the writes. A {@code modRevision} of 0 requires an absent row. */
