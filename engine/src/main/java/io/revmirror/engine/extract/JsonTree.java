@@ -1,7 +1,5 @@
 package io.revmirror.engine.extract;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
@@ -19,8 +17,6 @@ import java.util.Map;
  * in the notation of numbers. Encoding keeps that order and every scalar's bytes, but no spaces.
  */
 sealed interface JsonTree {
-  JsonTree NULL = new Scalar(JsonToken.VALUE_NULL, "null", "null".getBytes(US_ASCII), 0, 4);
-
   record JsonObject(Map<String, JsonTree> members) implements JsonTree {
     JsonObject() {
       this(new LinkedHashMap<>());

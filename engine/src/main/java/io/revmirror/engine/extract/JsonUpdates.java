@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * malformed, or if a member on the way has another type than it needs.
  */
 public final class JsonUpdates {
+  private static final JsonTree NULL = JsonTree.parseDocument(Keys.fromString("null"));
+
   private JsonUpdates() {}
 
   /** Returns {@code value} after the JSON Merge Patch {@code patch} of RFC 7396. */
@@ -87,7 +89,7 @@ public final class JsonUpdates {
         .members()
         .forEach(
             (name, change) -> {
-              if (change.equals(JsonTree.NULL)) {
+              if (change.equals(NULL)) {
                 result.members().remove(name);
               } else {
                 result.members().put(name, mergePatch(getMember(result, name), change));
@@ -97,7 +99,7 @@ public final class JsonUpdates {
   }
 
   private static JsonTree findMember(JsonTree root, JsonPointer path) {
-    if (path.matches() || root.equals(JsonTree.NULL)) {
+    if (path.matches() || root.equals(NULL)) {
       return root;
     }
     JsonTree child =
@@ -118,7 +120,7 @@ public final class JsonUpdates {
       elements.set(index, replaceMember(elements.get(index), path.tail(), edit));
       return root;
     }
-    JsonObject object = root.equals(JsonTree.NULL) ? new JsonObject() : requireObject(root, path);
+    JsonObject object = root.equals(NULL) ? new JsonObject() : requireObject(root, path);
     String name = path.getMatchingProperty();
     object.members().put(name, replaceMember(getMember(object, name), path.tail(), edit));
     return object;
@@ -128,14 +130,14 @@ public final class JsonUpdates {
     if (member instanceof JsonArray(List<JsonTree> elements)) {
       return elements;
     }
-    if (!member.equals(JsonTree.NULL)) {
+    if (!member.equals(NULL)) {
       throw StrictJson.createTypeError("the member", member.getToken(), "array");
     }
     return new ArrayList<>();
   }
 
   private static JsonTree getMember(JsonObject object, String name) {
-    return object.members().getOrDefault(name, JsonTree.NULL);
+    return object.members().getOrDefault(name, NULL);
   }
 
   private static JsonObject requireObject(JsonTree parent, JsonPointer path) {
@@ -153,7 +155,7 @@ public final class JsonUpdates {
   }
 
   private static JsonTree parseValue(byte @Nullable [] value) {
-    return value == null ? JsonTree.NULL : JsonTree.parseDocument(value);
+    return value == null ? NULL : JsonTree.parseDocument(value);
   }
 
   private static <T> T describeFailure(
