@@ -1,5 +1,6 @@
 package io.revmirror.engine.extract;
 
+import io.revmirror.engine.model.InstantFormat;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexKeyBuilder;
 import io.revmirror.engine.model.IndexSpec;
@@ -29,7 +30,7 @@ public final class ExpiryRule {
   }
 
   public static Instant decodeTime(IndexSpec spec, byte[] indexKey) {
-    return Instant.parse(String.valueOf(IndexKeyBuilder.decodeValues(spec, indexKey).getFirst()));
+    return InstantFormat.parseInstant(String.valueOf(IndexKeyBuilder.decodeValues(spec, indexKey).getFirst()));
   }
 
   /** Returns the time of a row, unless it has none or the index would reject it. */

@@ -1,5 +1,8 @@
 package io.revmirror.engine.model;
 
+import org.jspecify.annotations.Nullable;
+import java.time.ZoneOffset;
+import java.time.LocalDateTime;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Instant;
@@ -15,6 +18,8 @@ import java.util.Locale;
  */
 public final class InstantFormat {
   private static final int FRACTION_DIGITS = 9;
+  private static final String UTC_FORM = "0000-00-00T00:00:00.000000000";
+  private static final int SECONDS_END = UTC_FORM.indexOf('.');
   private static final int MAX_SECOND_DIGITS = 17;
   private static final Instant MIN_INSTANT = Instant.parse("0000-01-01T00:00:00Z");
   private static final Instant MAX_INSTANT = Instant.parse("9999-12-31T23:59:59.999999999Z");
@@ -45,10 +50,51 @@ public final class InstantFormat {
    * @throws DateTimeException for any other text, such as a local time
    */
   public static Instant parseInstant(String text) {
+    Instant utcInstant = parseUtcForm(text);
+    if (utcInstant != null) {
+      return utcInstant;
+    }
     try {
       return Instant.parse(text);
     } catch (DateTimeParseException _) {
       return SHORT_FORM_PARSER.parse(text, Instant::from);
+    }
+  }
+
+  /**
+   * Parses the usual form, {@code 2030-05-06T12:00:00[.fraction]Z}, several times faster than a
+   * formatter. Returns null for any other text.
+   */
+  private static @Nullable Instant parseUtcForm(String text) {
+    int zoneIndex = text.length() - 1;
+    if (zoneIndex < SECONDS_END || zoneIndex > SECONDS_END + 1 + FRACTION_DIGITS) {
+      return null;
+    }
+    for (int index = 0; index < zoneIndex; index++) {
+      char expected = UTC_FORM.charAt(index);
+      char actual = text.charAt(index);
+      if (expected == '0' ? actual < '0' || actual > '9' : actual != expected) {
+        return null;
+      }
+    }
+    int nanos = 0;
+    for (int index = SECONDS_END + 1; index <= SECONDS_END + FRACTION_DIGITS; index++) {
+      nanos = 10 * nanos + (index < zoneIndex ? text.charAt(index) - '0' : 0);
+    }
+    try {
+      return text.charAt(zoneIndex) != 'Z'
+          ? null
+          : LocalDateTime.of(
+                  Integer.parseInt(text, 0, 4, 10),
+                  Integer.parseInt(text, 5, 7, 10),
+                  Integer.parseInt(text, 8, 10, 10),
+                  Integer.parseInt(text, 11, 13, 10),
+                  Integer.parseInt(text, 14, 16, 10),
+                  Integer.parseInt(text, 17, SECONDS_END, 10),
+                  nanos)
+              .toInstant(ZoneOffset.UTC);
+    } catch (DateTimeException _) {
+      return null; // Instant.parse accepts a leap second and 24:00.
     }
   }
 
