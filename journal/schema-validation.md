@@ -15,9 +15,14 @@ Reading its code showed what it does not bound or decide exactly:
 | `{"$ref": "#"}` overflows the stack, and so can preloading a long chain of references. | Cycles are refused, references are resolved from a queue, and the wrapper limits the depth. |
 | `multipleOf` converts integers to doubles. `maximum` under `"type": "integer"` truncates `1e30` to a long. `const` and `uniqueItems` distinguish `1` from `1.0` inside containers. | The parser gives each number one exact node, and `multipleOf` uses decimals. |
 | `uniqueItems` compares the member values of an object, and takes quadratic time on colliding hashes. | Replaced. |
+| `maxContains` below `minContains` rejects values that are no arrays. Counts are truncated to an int. | `contains` alone applies both, and larger counts are refused. |
 | Unknown keywords and formats are ignored, as the specification allows. | Refused: `requierd` is the same mistake as `expireAt`. |
 
 The budget counts nominal time, as `CostMeter` does. A wall-clock limit would let a row pass on one leader and fail on the next.
+
+The 2020-12 files of the public test suite were not at hand. `journal/drivers/java/SchemaSuite.java` ran its draft 7 files (release 2.0.0, with the optional ones): 426 tests agreed, 135 had a refused
+schema (draft 7 syntax, remote references, unsupported formats), and 5 differed where 2020-12 differs (siblings of `$ref`, content keywords). The `maxContains` defect was found
+by running it on random schemas, with the answers of Python's `jsonschema`.
 
 ## Where a value is checked
 

@@ -87,7 +87,9 @@ final class IndexCommand {
               .formatted(name, result.revision(), result.entryCount(), result.rowCount());
       printResult(
           result,
-          result.entryCount() > 0 || (isExpiring && isConfirmed) ? text : text + "\n" + describeEmptyIndex(result));
+          result.entryCount() > 0 || (isExpiring && isConfirmed)
+              ? text
+              : text + "\n" + describeEmptyIndex(result));
     }
 
     /** The store then changes nothing, or refuses the creation. */

@@ -1,9 +1,9 @@
 package io.revmirror.engine.extract;
 
-import io.revmirror.engine.model.InstantFormat;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexKeyBuilder;
 import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.engine.model.InstantFormat;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.StoredRow;
@@ -30,7 +30,8 @@ public final class ExpiryRule {
   }
 
   public static Instant decodeTime(IndexSpec spec, byte[] indexKey) {
-    return InstantFormat.parseInstant(String.valueOf(IndexKeyBuilder.decodeValues(spec, indexKey).getFirst()));
+    return InstantFormat.parseInstant(
+        String.valueOf(IndexKeyBuilder.decodeValues(spec, indexKey).getFirst()));
   }
 
   /** Returns the time of a row, unless it has none or the index would reject it. */

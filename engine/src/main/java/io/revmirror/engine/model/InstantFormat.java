@@ -1,16 +1,16 @@
 package io.revmirror.engine.model;
 
-import org.jspecify.annotations.Nullable;
-import java.time.ZoneOffset;
-import java.time.LocalDateTime;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.DateTimeParseException;
 import java.time.format.ResolverStyle;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An instant in an index key and in the default mapper's JSON: ISO 8601 of fixed width, so that

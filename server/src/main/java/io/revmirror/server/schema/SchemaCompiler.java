@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * Compiles one document with the library. It refuses whatever the library would ignore or fetch,
@@ -44,6 +45,10 @@ final class SchemaCompiler {
           "id",
           "notAllowed",
           "propertyDependencies");
+
+  /** The library truncates the values of these to an int. */
+  private static final Pattern COUNT_KEYWORD =
+      Pattern.compile("(min|max)(Contains|Items|Length|Properties)");
 
   private static final Schema META_SCHEMA =
       SchemaRegistry.withDialect(Dialects.getDraft202012())
@@ -159,10 +164,17 @@ final class SchemaCompiler {
         throw new SchemaException(
             "its references expand to over " + MAX_KEYWORD_COUNT + " keywords");
       }
+      if (COUNT_KEYWORD.matcher(getValue()).matches() && !value.canConvertToInt()) {
+        throw new SchemaException(getValue() + " is " + value + ", limit " + Integer.MAX_VALUE);
+      }
       KeywordValidator validator =
           switch (getValue()) {
             case "multipleOf" -> new ExactKeywords.MultipleOf(location, value, parent, context);
             case "uniqueItems" -> new ExactKeywords.UniqueItems(location, value, parent, context);
+            // The validator of contains applies these. Their own rejects every value if the
+            // maximum is below the minimum, also one that is no array.
+            case "minContains", "maxContains" ->
+                new AnnotationKeyword(getValue()).newValidator(location, value, parent, context);
             default -> delegate.newValidator(location, value, parent, context);
           };
       if (validator instanceof RefValidator || validator instanceof DynamicRefValidator) {

@@ -38,6 +38,9 @@ class CompiledSchemaTest {
           {"uniqueItems":true} | [{"a":1,"b":2},{"b":2.0,"a":1}] | #/uniqueItems
           {"uniqueItems":true} | [1,"1",[1],true,"true",null,"null",{},[]] | valid
           {"uniqueItems":true} | {"a":1,"b":1} | valid
+          {"contains":{"const":1},"maxContains":0} | "no array" | valid
+          {"contains":{"const":1},"maxContains":1} | [1,1] | #/contains
+          {"contains":{"const":1},"minContains":2} | [1,2] | #/contains
           {"x-note":1,"description":""} | 1 | valid
           true | {"a":1,"a":1} | Duplicate field 'a'
           true | {"a":{"b":1,"\\u0062":2}} | Duplicate field 'b'
@@ -111,6 +114,7 @@ class CompiledSchemaTest {
           {"$defs":{"a":{"not":{"$ref":"#/$defs/b"}},"b":{"anyOf":[{"$ref":"#/$defs/a"}]}}} | cycle
           {"properties":{"a":{"requierd":["a"]}}} | 'requierd' is not a keyword
           {"additionalItems":false} | 'additionalItems' is not a keyword
+          {"minLength":4294967296} | limit 2147483647
           {"type":"strng"} | /type
           {"required":"a"} | /required
           {"format":"datetime"} | format "datetime" is not one of
