@@ -1,5 +1,6 @@
 package io.revmirror.cli;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -13,9 +14,10 @@ import java.util.List;
 final class MirrorShell implements AutoCloseable {
   private final Process process;
 
-  MirrorShell(List<Endpoint> endpoints) throws IOException {
+  MirrorShell(List<Endpoint> endpoints, String... options) throws IOException {
     List<String> arguments =
-        List.of("shell", "--mirror", "--json", CommandRun.formatEndpointsOption(endpoints));
+        new ArrayList<>(List.of("shell", "--mirror", "--json", CommandRun.formatEndpointsOption(endpoints)));
+    arguments.addAll(List.of(options));
     process =
         JavaProcess.createBuilder(List.of(), Main.class.getName(), arguments)
             .redirectError(Redirect.INHERIT)

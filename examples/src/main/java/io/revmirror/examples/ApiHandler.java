@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Maps HTTP requests to a {@link FleetService}, and its failures to status codes. */
 final class ApiHandler implements HttpHandler {
+  private static final int HTTP_MISDIRECTED_REQUEST = 421;
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
   record CommitBody(long revision) {}
@@ -101,6 +102,8 @@ final class ApiHandler implements HttpHandler {
       case OutcomeUnknownException _ -> HTTP_GATEWAY_TIMEOUT;
       case RejectedException rejected when rejected.getCode() == ErrorCode.GUARD_FAILED ->
           HTTP_CONFLICT;
+      case RejectedException rejected when rejected.getCode() == ErrorCode.OUT_OF_SCOPE ->
+          HTTP_MISDIRECTED_REQUEST;
       case NoSuchElementException _ -> HTTP_NOT_FOUND;
       default -> HTTP_BAD_REQUEST;
     };

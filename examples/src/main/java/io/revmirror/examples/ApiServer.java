@@ -1,5 +1,7 @@
 package io.revmirror.examples;
 
+import io.revmirror.client.MirrorBuilder;
+import java.util.List;
 import com.sun.net.httpserver.HttpServer;
 import io.revmirror.client.Mirror;
 import java.io.IOException;
@@ -16,7 +18,6 @@ public final class ApiServer implements AutoCloseable {
 
   ApiServer(Mirror mirror, int port, int maxDevicesPerOwner) throws IOException {
     FleetService service = new FleetService(mirror, maxDevicesPerOwner);
-    service.createIndexes();
     httpServer =
         HttpServer.create(
             new InetSocketAddress(InetAddress.ofLiteral(HOST), port),
@@ -29,14 +30,23 @@ public final class ApiServer implements AutoCloseable {
 
   /** Runs a server until the process is stopped. */
   public static void main(String[] arguments) throws IOException {
-    if (arguments.length != 2) {
-      System.err.println("Usage: ApiServer STORE_ENDPOINTS HTTP_PORT");
+    if (arguments.length < 2) {
+      System.err.println("Usage: ApiServer STORE_ENDPOINTS HTTP_PORT [KEYSPACE...]");
       System.exit(2);
     }
-    Mirror mirror = Mirror.builder().endpoints(arguments[0]).connect();
+    Mirror mirror =
+        connectMirror(
+            Mirror.builder().endpoints(arguments[0]), List.of(arguments).subList(2, arguments.length));
     Runtime.getRuntime().addShutdownHook(new Thread(mirror::close));
     ApiServer server = new ApiServer(mirror, Integer.parseInt(arguments[1]), MAX_DEVICES_PER_OWNER);
     System.out.println("Listening on " + server.getUri());
+  }
+
+  /** Connects a mirror of {@code keyspaces}, or a full one if there are none. */
+  static Mirror connectMirror(MirrorBuilder builder, List<String> keyspaces) {
+    Mirror mirror = (keyspaces.isEmpty() ? builder : builder.keyspaces(keyspaces)).connect();
+    FleetService.createIndexes(mirror, keyspaces);
+    return mirror;
   }
 
   URI getUri() {

@@ -1,5 +1,6 @@
 package io.revmirror.examples;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import io.revmirror.client.Cursor;
 import io.revmirror.client.Index;
 import io.revmirror.client.Mirror;
@@ -39,14 +40,19 @@ final class FleetService {
     this.maxDevicesPerOwner = maxDevicesPerOwner;
   }
 
-  /** Every server does this at start-up; creating an index that exists changes nothing. */
-  void createIndexes() {
+  /**
+   * Every server does this at start-up, for its {@code keyspaces} if it has any. Creating an index
+   * that exists changes nothing.
+   */
+  static void createIndexes(Mirror mirror, List<String> keyspaces) {
     for (IndexSpec spec :
         List.of(
             IndexSpec.of(DEVICES_BY_OWNER.getName(), "devices/", IndexField.ofJson("/owner")),
             IndexSpec.of(ROUTES_BY_REGION.getName(), "routes/", IndexField.ofJson("/region")))) {
-      mirror.createIndex(spec);
-      mirror.waitForIndex(spec.name(), Duration.ofMinutes(30));
+      if (keyspaces.isEmpty() || keyspaces.contains(new String(spec.keyPrefix(), UTF_8))) {
+        mirror.createIndex(spec);
+        mirror.waitForIndex(spec.name(), Duration.ofMinutes(30));
+      }
     }
   }
 

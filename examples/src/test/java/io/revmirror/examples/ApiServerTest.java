@@ -1,5 +1,6 @@
 package io.revmirror.examples;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -36,12 +37,8 @@ class ApiServerTest {
   @BeforeEach
   void startServers(@TempDir Path directory) throws IOException {
     store = EmbeddedCluster.start(directory, 1);
-    firstMirror = Mirror.builder().endpoints(store.getEndpoints()).connect();
-    secondMirror =
-        Mirror.builder()
-            .endpoints(store.getEndpoints())
-            .revisionFloor(new RevisionFloor())
-            .connect();
+    firstMirror = connectMirror();
+    secondMirror = connectMirror();
     first = new ApiServer(firstMirror, 0, MAX_DEVICES_PER_OWNER);
     second = new ApiServer(secondMirror, 0, MAX_DEVICES_PER_OWNER);
   }
@@ -62,6 +59,22 @@ class ApiServerTest {
                 .get("allowed")
                 .asBoolean())
         .isFalse();
+  }
+
+  @Test
+  void partialServerChecksPermissionsAndRefusesOtherReads() throws Exception {
+    firstMirror.createKeyspace("permissions/");
+    try (Mirror mirror = connectMirror("permissions/");
+        ApiServer partial = new ApiServer(mirror, 0, MAX_DEVICES_PER_OWNER)) {
+      sendRequest(first, "PUT", "/permissions/ann/truck-17");
+      sendRequest(first, "PUT", "/devices/truck-17?owner=acme");
+
+      assertThat(sendRequest(partial, "GET", "/permissions/ann/truck-17").body().get("allowed").asBoolean())
+          .isTrue();
+      assertThat(sendRequest(partial, "GET", "/devices?owner=acme").statusCode()).isEqualTo(421);
+      assertThat(sendRequest(partial, "POST", "/transfers?device=truck-17&owner=globex").statusCode())
+          .isEqualTo(421);
+    }
   }
 
   @Test
@@ -92,6 +105,12 @@ class ApiServerTest {
     firstMirror.waitUntilReady(TIMEOUT);
     assertThat(sendRequest(first, "GET", "/routes?region=north").body().get("ids").toString())
         .isEqualTo("[\"r1\"]");
+  }
+
+  private Mirror connectMirror(String... keyspaces) {
+    return ApiServer.connectMirror(
+        Mirror.builder().endpoints(store.getEndpoints()).revisionFloor(new RevisionFloor()),
+        List.of(keyspaces));
   }
 
   /** Passes the highest revision seen so far with each request, as a caller of the API does. */

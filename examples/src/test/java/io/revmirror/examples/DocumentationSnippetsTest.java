@@ -104,6 +104,16 @@ class DocumentationSnippetsTest {
   }
 
   @Test
+  void partialMirrorsPageCopiesAPermissionToAnotherTable() throws Exception {
+    mirror.createKeyspace("permissions/");
+    mirror.put(Table.ofStrings("permissions/"), "ann/truck-17", "{}");
+
+    runSnippets(Path.of("../docs/partial-mirrors.md"));
+    assertThat(mirror.read(view -> view.get(Table.ofStrings("unlocks/"), "truck-17")).value())
+        .contains("ann");
+  }
+
+  @Test
   void javaApiPageWritesItsDevices() throws Exception {
     runSnippets(Path.of("../docs/java-api.md"));
     assertThat(

@@ -1,0 +1,224 @@
+package io.revmirror.systemtests.simulation;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.revmirror.client.Mirror;
+import io.revmirror.client.MirrorBuilder;
+import io.revmirror.client.MirrorState;
+import io.revmirror.client.StoreClient;
+import io.revmirror.client.View;
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.cluster.Hello;
+import io.revmirror.protocol.rpc.RpcConnection;
+import io.revmirror.protocol.rpc.RpcException;
+import io.revmirror.protocol.rpc.RpcListener;
+import io.revmirror.protocol.security.Identity;
+import io.revmirror.protocol.security.Role;
+import io.revmirror.protocol.snapshot.ChunkReply;
+import io.revmirror.protocol.snapshot.ChunkRequest;
+import io.revmirror.client.internal.Futures;
+import io.revmirror.testkit.ApplicationThread;
+import io.revmirror.testkit.Machine;
+import io.revmirror.testkit.SimulatedProcess;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** How a partial mirror loads, follows and shares its keyspaces, in simulated time. */
+class PartialMirrorSyncTest extends RecoveryFixture {
+  private static final Path CACHE_DIRECTORY = Path.of("/cache");
+  private static final int PEER_PORT = 7450;
+
+  /** A commit takes about 6 ms here, and probes are 100 ms apart. */
+  private static final long MAX_WAIT_NANOS = MILLISECONDS.toNanos(30);
+
+  private final Machine machine = new Machine("partial", fleet.scheduler, fleet.network);
+  private StoreClient writer;
+  private long snapshotRevision;
+
+  PartialMirrorSyncTest() throws IOException {
+    super(3);
+  }
+
+  /** The snapshot has three chunks: the keyspaces {@code a/} and {@code b/}, and the other rows. */
+  @BeforeEach
+  void createKeyspaces() {
+    writer = connectClient();
+    List.of("a/1", "b/1", "c/1").forEach(key -> putRow(key, "first"));
+    runTask(() -> writer.createKeyspace("a/"));
+    snapshotRevision = runTask(() -> writer.createKeyspace("b/")).revision();
+    waitForResult(admin.compact(TIMEOUT));
+  }
+
+  @Test
+  void cacheServesOnlyTheScopeThatHasWrittenIt() {
+    List<String> previous = null;
+    for (List<String> keyspaces :
+        List.<List<String>>of(
+            List.of("a/"),
+            List.of("a/"),
+            List.of("a/", "b/"),
+            List.of("b/", "a/"),
+            List.of("b/"),
+            List.of(),
+            List.of(),
+            List.of("a/"))) {
+      machine.killProcess();
+      Mirror mirror = connectMirror(machine, keyspaces);
+      boolean isSameScope = previous != null && Set.copyOf(previous).equals(Set.copyOf(keyspaces));
+
+      assertThat(mirror.getStatistics().snapshotBytes() == 0).as("%s", keyspaces).isEqualTo(isSameScope);
+      String value = "after " + keyspaces;
+      List.of("a/1", "b/1").forEach(key -> putRow(key, value));
+      for (String prefix : keyspaces.isEmpty() ? List.of("a/", "b/") : keyspaces) {
+        assertThat(runOnMirror(() -> mirror.readFresh(view -> view.get(ROWS, prefix + "1")).value()))
+            .contains(value);
+      }
+      fleet.runInterval(2);
+      assertThat(mirror.getStatistics().digestMismatchCount()).isZero();
+      previous = keyspaces;
+    }
+  }
+
+  @Test
+  void idleKeyspaceCostsNoBytesOfOtherCommits() {
+    Mirror mirror = connectMirror(machine, List.of("a/"));
+    long initialBytes = mirror.getStatistics().streamBytes();
+
+    long revision = 0;
+    for (int count = 0; count < 200; count++) {
+      revision = putRow("b/1", "x".repeat(1000));
+    }
+    fleet.runInterval(3);
+
+    assertThat(mirror.getStatistics().state()).isEqualTo(MirrorState.READY);
+    assertThat(mirror.getStatistics().revision()).isEqualTo(revision);
+    assertThat(mirror.getStatistics().streamBytes() - initialBytes).isLessThan(2000);
+  }
+
+  @Test
+  void callsThatNeedARevisionOfOtherKeysDoNotWaitForAProbe() {
+    Mirror mirror = connectMirror(machine, List.of("a/"));
+    runOnMirror(() -> mirror.put(ROWS, "a/1", "opens the session"));
+
+    for (int count = 0; count < 10; count++) {
+      assertPrompt("write", () -> mirror.put(ROWS, "c/1", "value"));
+      assertPrompt("delete", () -> mirror.delete(ROWS, "c/1"));
+      putRow("c/2", "value");
+      assertPrompt("guard", () -> mirror.write(transaction -> transaction.requireAbsent(ROWS, "c/1")));
+      long revision = putRow("c/2", "value");
+      assertPrompt("readAtLeast", () -> mirror.readAtLeast(revision, View::getRevision));
+      putRow("c/2", "value");
+      assertPrompt("readFresh", () -> mirror.readFresh(View::getRevision));
+    }
+  }
+
+  /** The two nodes end their batches without commits at different revisions. */
+  @Test
+  void hedgingCoversASlowSourceWithoutAReload() {
+    Mirror mirror = connectMirror(machine, List.of("a/"));
+    for (int count = 0; count < 300; count++) {
+      runOnMirror(() -> mirror.put(ROWS, "a/1", "value"));
+    }
+    Machine source = fleet.getNodeMachine(mirror.getStatistics().sourceNodeId());
+
+    for (int count = 0; count < 20; count++) {
+      fleet.network.addFixedDelay(
+          List.of(machine), List.of(source), MILLISECONDS.toNanos(60), MILLISECONDS.toNanos(40));
+      long revision = putRow("c/1", "value");
+      assertPrompt("readAtLeast", () -> mirror.readAtLeast(revision, View::getRevision));
+      putRow("c/1", "value");
+      putRow("a/1", "value");
+      fleet.scheduler.runForMillis(300);
+    }
+
+    assertThat(mirror.getStatistics().reloadCount()).isZero();
+  }
+
+  @Test
+  void peerSendsOnlyChunksThatItHoldsAndTheRequesterMayRead() {
+    Machine fullMachine = new Machine("full", fleet.scheduler, fleet.network);
+    connectMirror(machine, List.of("b/"));
+    connectMirror(fullMachine, List.of());
+
+    assertThat(requestChunks(machine, List.of()))
+        .containsExactly("SNAPSHOT_UNAVAILABLE", "chunk", "SNAPSHOT_UNAVAILABLE");
+    assertThat(requestChunks(machine, List.of("a/")))
+        .containsExactly("SNAPSHOT_UNAVAILABLE", "PERMISSION_DENIED", "SNAPSHOT_UNAVAILABLE");
+    assertThat(requestChunks(fullMachine, List.of())).containsOnly("chunk");
+    assertThat(requestChunks(fullMachine, List.of("b/", "c/")))
+        .containsExactly("PERMISSION_DENIED", "chunk", "PERMISSION_DENIED");
+    assertThat(requestChunks(fullMachine, List.of("b/1"))).containsOnly("PERMISSION_DENIED");
+  }
+
+  /** Returns the answer to a request for each chunk, from an identity with {@code keyPrefixes}. */
+  private List<String> requestChunks(Machine peer, List<String> keyPrefixes) {
+    Machine requester =
+        new Machine("requester" + fleet.network.getMachines().size(), fleet.scheduler, fleet.network);
+    requester.setIdentity(new Identity(requester.getHost(), Role.READER, keyPrefixes));
+    SimulatedProcess requesterProcess = requester.startProcess();
+    UUID clusterId = new UUID(1, 1);
+    RpcConnection connection =
+        waitForResult(
+            RpcConnection.connect(
+                requesterProcess.getNetwork(),
+                requesterProcess.createEventLoop("requester"),
+                new Endpoint(peer.getHost(), PEER_PORT),
+                new Hello(Hello.MIRROR_PROTOCOL_VERSION, Hello.Kind.MIRROR, clusterId, 0, ""),
+                TIMEOUT.toNanos(),
+                RpcListener.NONE));
+    List<String> answers = new ArrayList<>();
+    for (int index = 0; index < 3; index++) {
+      ChunkRequest request = new ChunkRequest(snapshotRevision, index, 0, true, 0, false);
+      answers.add(
+          waitForResult(
+              connection
+                  .call(request, ChunkReply.class, TIMEOUT.toNanos())
+                  .handle(
+                      (reply, failure) ->
+                          reply != null
+                              ? "chunk"
+                              : ((RpcException) Futures.unwrapFailure(failure)).getCode().name())));
+    }
+    return answers;
+  }
+
+  private Mirror connectMirror(Machine host, List<String> keyspaces) {
+    MirrorBuilder builder =
+        fleet
+            .configureBuilder(Mirror.builder(), host.startProcess())
+            .cacheDirectory(CACHE_DIRECTORY)
+            .peerListenAddress(host.getHost() + ":" + PEER_PORT);
+    Mirror mirror = (keyspaces.isEmpty() ? builder : builder.keyspaces(keyspaces)).start();
+    assertThat(
+            fleet.scheduler.runUntil(
+                () -> mirror.getStatistics().state() == MirrorState.READY, SECONDS.toNanos(30)))
+        .isTrue();
+    return mirror;
+  }
+
+  private long putRow(String key, String value) {
+    return runTask(() -> writer.put(ROWS, key, value).revision());
+  }
+
+  private void assertPrompt(String callName, Supplier<?> call) {
+    long startNanos = fleet.scheduler.getNowNanos();
+    runOnMirror(call);
+    assertThat(fleet.scheduler.getNowNanos() - startNanos).as(callName).isLessThan(MAX_WAIT_NANOS);
+  }
+
+  private <T> T runOnMirror(Supplier<T> task) {
+    return waitForResult(
+        CompletableFuture.supplyAsync(
+            task, action -> ApplicationThread.start(machine.getProcess(), action)));
+  }
+}
