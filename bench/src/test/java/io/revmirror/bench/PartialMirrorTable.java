@@ -23,7 +23,9 @@ public final class PartialMirrorTable {
 
   private PartialMirrorTable() {}
 
-  /** Takes the endpoints, the keyspace, the number of intervals and, optionally, a cache directory. */
+  /**
+   * Takes the endpoints, the keyspace, the number of intervals and, optionally, a cache directory.
+   */
   public static void main(String[] arguments) throws IOException, InterruptedException {
     MirrorBuilder builder = Mirror.builder().endpoints(arguments[0]).keyspaces(arguments[1]);
     if (arguments.length > 3) {
@@ -70,12 +72,14 @@ public final class PartialMirrorTable {
       try {
         String name = Files.readString(task.resolve("comm")).replaceAll("#?\\d+$|\\n", "");
         String schedule = Files.readString(task.resolve("schedstat"));
-        nanosByName.merge(name, Long.parseLong(schedule.substring(0, schedule.indexOf(' '))), Long::sum);
+        nanosByName.merge(
+            name, Long.parseLong(schedule.substring(0, schedule.indexOf(' '))), Long::sum);
       } catch (NoSuchFileException _) {
         // The thread has ended.
       }
     }
-    nanosByName.put("(all)", ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos());
+    nanosByName.put(
+        "(all)", ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos());
     return nanosByName;
   }
 }

@@ -1,6 +1,5 @@
 package io.revmirror.cli;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -8,6 +7,7 @@ import io.revmirror.cli.cluster.JavaProcess;
 import io.revmirror.protocol.Endpoint;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.util.ArrayList;
 import java.util.List;
 
 /** A {@code shell --mirror --json} process. */
@@ -16,7 +16,8 @@ final class MirrorShell implements AutoCloseable {
 
   MirrorShell(List<Endpoint> endpoints, String... options) throws IOException {
     List<String> arguments =
-        new ArrayList<>(List.of("shell", "--mirror", "--json", CommandRun.formatEndpointsOption(endpoints)));
+        new ArrayList<>(
+            List.of("shell", "--mirror", "--json", CommandRun.formatEndpointsOption(endpoints)));
     arguments.addAll(List.of(options));
     process =
         JavaProcess.createBuilder(List.of(), Main.class.getName(), arguments)

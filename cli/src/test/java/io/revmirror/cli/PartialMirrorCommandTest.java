@@ -34,13 +34,25 @@ class PartialMirrorCommandTest {
       }
       assertThat(shell.runLine("index list --prefix a/").get("indexes")).hasSize(1);
       for (String line :
-          List.of("get c/1", "get c/absent", "scan ''", "index query c_by_n 1", "index list")) {
+          List.of(
+              "get c/1",
+              "get c/absent",
+              "scan ''",
+              "index query c_by_n 1",
+              "index list",
+              "index create refused --prefix c/ --field /n:integer")) {
         assertThat(shell.runLine(line).path("error").asText()).as(line).isEqualTo("OUT_OF_SCOPE");
       }
-      for (String line : List.of("put c/2 {}", "delete c/1")) {
+      for (String line :
+          List.of(
+              "put c/2 {}",
+              "delete c/1",
+              "index create expiry --prefix b/ --field /at:instant --expire")) {
         assertThat(shell.runLine(line).has("revision")).as(line).isTrue();
       }
     }
+    assertThat(runCommand("index list", 0).findValuesAsText("name"))
+        .containsExactly("a_by_n", "c_by_n", "expiry");
     assertThat(runCommand("scan c/", 0).findValuesAsText("key")).containsExactly("c/2");
   }
 

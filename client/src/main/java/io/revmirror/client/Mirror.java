@@ -1,6 +1,7 @@
 package io.revmirror.client;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,9 @@ public interface Mirror extends Client {
    * minLatency} or fails with a {@link RevmirrorException}, instead of a sample.
    */
   ListenerRegistration addTraceListener(Duration minLatency, Consumer<TransactionTrace> listener);
+
+  /** Returns the prefixes of a partial mirror's keyspaces, in order, or none for a full mirror. */
+  List<String> getKeyspaces();
 
   /** Returns the current state and counters. */
   MirrorStatistics getStatistics();

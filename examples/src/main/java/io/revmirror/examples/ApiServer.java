@@ -1,13 +1,13 @@
 package io.revmirror.examples;
 
-import io.revmirror.client.MirrorBuilder;
-import java.util.List;
 import com.sun.net.httpserver.HttpServer;
 import io.revmirror.client.Mirror;
+import io.revmirror.client.MirrorBuilder;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.util.List;
 
 /** An API server on a mirror. It authenticates nobody, so it listens on loopback only. */
 public final class ApiServer implements AutoCloseable {
@@ -18,6 +18,7 @@ public final class ApiServer implements AutoCloseable {
 
   ApiServer(Mirror mirror, int port, int maxDevicesPerOwner) throws IOException {
     FleetService service = new FleetService(mirror, maxDevicesPerOwner);
+    service.createIndexes();
     httpServer =
         HttpServer.create(
             new InetSocketAddress(InetAddress.ofLiteral(HOST), port),
@@ -34,19 +35,14 @@ public final class ApiServer implements AutoCloseable {
       System.err.println("Usage: ApiServer STORE_ENDPOINTS HTTP_PORT [KEYSPACE...]");
       System.exit(2);
     }
-    Mirror mirror =
-        connectMirror(
-            Mirror.builder().endpoints(arguments[0]), List.of(arguments).subList(2, arguments.length));
+    MirrorBuilder builder = Mirror.builder().endpoints(arguments[0]);
+    if (arguments.length > 2) {
+      builder.keyspaces(List.of(arguments).subList(2, arguments.length));
+    }
+    Mirror mirror = builder.connect();
     Runtime.getRuntime().addShutdownHook(new Thread(mirror::close));
     ApiServer server = new ApiServer(mirror, Integer.parseInt(arguments[1]), MAX_DEVICES_PER_OWNER);
     System.out.println("Listening on " + server.getUri());
-  }
-
-  /** Connects a mirror of {@code keyspaces}, or a full one if there are none. */
-  static Mirror connectMirror(MirrorBuilder builder, List<String> keyspaces) {
-    Mirror mirror = (keyspaces.isEmpty() ? builder : builder.keyspaces(keyspaces)).connect();
-    FleetService.createIndexes(mirror, keyspaces);
-    return mirror;
   }
 
   URI getUri() {

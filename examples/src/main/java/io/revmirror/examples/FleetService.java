@@ -1,6 +1,7 @@
 package io.revmirror.examples;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.revmirror.client.Cursor;
 import io.revmirror.client.Index;
 import io.revmirror.client.Mirror;
@@ -41,10 +42,11 @@ final class FleetService {
   }
 
   /**
-   * Every server does this at start-up, for its {@code keyspaces} if it has any. Creating an index
-   * that exists changes nothing.
+   * Every server does this at start-up, for the tables that it mirrors. Creating an index that
+   * exists changes nothing.
    */
-  static void createIndexes(Mirror mirror, List<String> keyspaces) {
+  void createIndexes() {
+    List<String> keyspaces = mirror.getKeyspaces();
     for (IndexSpec spec :
         List.of(
             IndexSpec.of(DEVICES_BY_OWNER.getName(), "devices/", IndexField.ofJson("/owner")),

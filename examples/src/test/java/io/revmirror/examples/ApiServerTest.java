@@ -1,6 +1,5 @@
 package io.revmirror.examples;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -37,8 +36,12 @@ class ApiServerTest {
   @BeforeEach
   void startServers(@TempDir Path directory) throws IOException {
     store = EmbeddedCluster.start(directory, 1);
-    firstMirror = connectMirror();
-    secondMirror = connectMirror();
+    firstMirror = Mirror.builder().endpoints(store.getEndpoints()).connect();
+    secondMirror =
+        Mirror.builder()
+            .endpoints(store.getEndpoints())
+            .revisionFloor(new RevisionFloor())
+            .connect();
     first = new ApiServer(firstMirror, 0, MAX_DEVICES_PER_OWNER);
     second = new ApiServer(secondMirror, 0, MAX_DEVICES_PER_OWNER);
   }
@@ -64,15 +67,21 @@ class ApiServerTest {
   @Test
   void partialServerChecksPermissionsAndRefusesOtherReads() throws Exception {
     firstMirror.createKeyspace("permissions/");
-    try (Mirror mirror = connectMirror("permissions/");
+    try (Mirror mirror =
+            Mirror.builder().endpoints(store.getEndpoints()).keyspaces("permissions/").connect();
         ApiServer partial = new ApiServer(mirror, 0, MAX_DEVICES_PER_OWNER)) {
       sendRequest(first, "PUT", "/permissions/ann/truck-17");
       sendRequest(first, "PUT", "/devices/truck-17?owner=acme");
 
-      assertThat(sendRequest(partial, "GET", "/permissions/ann/truck-17").body().get("allowed").asBoolean())
+      assertThat(
+              sendRequest(partial, "GET", "/permissions/ann/truck-17")
+                  .body()
+                  .get("allowed")
+                  .asBoolean())
           .isTrue();
       assertThat(sendRequest(partial, "GET", "/devices?owner=acme").statusCode()).isEqualTo(421);
-      assertThat(sendRequest(partial, "POST", "/transfers?device=truck-17&owner=globex").statusCode())
+      assertThat(
+              sendRequest(partial, "POST", "/transfers?device=truck-17&owner=globex").statusCode())
           .isEqualTo(421);
     }
   }
@@ -105,12 +114,6 @@ class ApiServerTest {
     firstMirror.waitUntilReady(TIMEOUT);
     assertThat(sendRequest(first, "GET", "/routes?region=north").body().get("ids").toString())
         .isEqualTo("[\"r1\"]");
-  }
-
-  private Mirror connectMirror(String... keyspaces) {
-    return ApiServer.connectMirror(
-        Mirror.builder().endpoints(store.getEndpoints()).revisionFloor(new RevisionFloor()),
-        List.of(keyspaces));
   }
 
   /** Passes the highest revision seen so far with each request, as a caller of the API does. */

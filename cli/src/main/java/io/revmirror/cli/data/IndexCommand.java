@@ -7,6 +7,7 @@ import io.revmirror.cli.command.Subcommand;
 import io.revmirror.cli.command.TerminalText;
 import io.revmirror.client.Client;
 import io.revmirror.client.CommitResult;
+import io.revmirror.client.Mirror;
 import io.revmirror.client.ReadResult;
 import io.revmirror.client.Table;
 import io.revmirror.client.View;
@@ -76,6 +77,10 @@ final class IndexCommand {
       List<IndexField> parsedFields = fields.stream().map(IndexFieldSyntax::parseField).toList();
       IndexSpec indexSpec =
           new IndexSpec(name, Keys.fromString(prefix), parsedFields, isUnique, isExpiring);
+      if (getClient() instanceof Mirror mirror && !mirror.getKeyspaces().isEmpty()) {
+        // It could not wait for an index outside its keyspaces, so that fails before the creation.
+        mirror.read(view -> view.listIndexes(Table.ofBytes(prefix)));
+      }
       if (isExpiring && !isConfirmed && !getClient().readFresh(this::isNameInUse).value()) {
         DueRowPreview.requireNoDueRows(getClient(), indexSpec, getErrorOutput());
       }
@@ -94,7 +99,7 @@ final class IndexCommand {
 
     /** The store then changes nothing, or refuses the creation. */
     private boolean isNameInUse(View view) {
-      return view.listIndexes().stream()
+      return view.listIndexes(Table.ofBytes(prefix)).stream()
           .anyMatch(
               index -> index.spec().name().equals(name) && index.state() != IndexState.FAILED);
     }

@@ -84,6 +84,7 @@ final class PartialMirrorTest {
 
   @Test
   void answersInsideItsKeyspaces() {
+    assertThat(mirror.getKeyspaces()).containsExactly("devices/", "grants/");
     mirror.read(
         view -> {
           assertThat(view.get(GRANTS, "ann")).contains(ROW);
@@ -106,6 +107,7 @@ final class PartialMirrorTest {
     for (Consumer<View> read : reads) {
       assertOutOfScope(() -> mirror.read(view -> applyRead(read, view)));
       assertOutOfScope(() -> mirror.readFresh(view -> applyRead(read, view)));
+      assertOutOfScope(() -> mirror.readStale(TIMEOUT, view -> applyRead(read, view)));
       assertOutOfScope(() -> mirror.write(read::accept));
       assertOutOfScope(
           () ->
@@ -120,7 +122,7 @@ final class PartialMirrorTest {
     }
     assertThat(readText(writer, "denials/uncommitted")).isEmpty();
     assertThat(mirror.getStatistics().outOfScopeCount() - initialCount)
-        .isGreaterThanOrEqualTo(5L * reads.size());
+        .isGreaterThanOrEqualTo(6L * reads.size());
   }
 
   /** A new method of {@link View} must be added to {@link #listOutOfScopeReads}. */

@@ -9,6 +9,7 @@ import io.revmirror.client.MirrorBuilder;
 import io.revmirror.client.MirrorState;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.View;
+import io.revmirror.client.internal.Futures;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.rpc.RpcConnection;
@@ -18,7 +19,6 @@ import io.revmirror.protocol.security.Identity;
 import io.revmirror.protocol.security.Role;
 import io.revmirror.protocol.snapshot.ChunkReply;
 import io.revmirror.protocol.snapshot.ChunkRequest;
-import io.revmirror.client.internal.Futures;
 import io.revmirror.testkit.ApplicationThread;
 import io.revmirror.testkit.Machine;
 import io.revmirror.testkit.SimulatedProcess;
@@ -76,11 +76,14 @@ class PartialMirrorSyncTest extends RecoveryFixture {
       Mirror mirror = connectMirror(machine, keyspaces);
       boolean isSameScope = previous != null && Set.copyOf(previous).equals(Set.copyOf(keyspaces));
 
-      assertThat(mirror.getStatistics().snapshotBytes() == 0).as("%s", keyspaces).isEqualTo(isSameScope);
+      assertThat(mirror.getStatistics().snapshotBytes() == 0)
+          .as("%s", keyspaces)
+          .isEqualTo(isSameScope);
       String value = "after " + keyspaces;
       List.of("a/1", "b/1").forEach(key -> putRow(key, value));
       for (String prefix : keyspaces.isEmpty() ? List.of("a/", "b/") : keyspaces) {
-        assertThat(runOnMirror(() -> mirror.readFresh(view -> view.get(ROWS, prefix + "1")).value()))
+        assertThat(
+                runOnMirror(() -> mirror.readFresh(view -> view.get(ROWS, prefix + "1")).value()))
             .contains(value);
       }
       fleet.runInterval(2);
@@ -114,7 +117,8 @@ class PartialMirrorSyncTest extends RecoveryFixture {
       assertPrompt("write", () -> mirror.put(ROWS, "c/1", "value"));
       assertPrompt("delete", () -> mirror.delete(ROWS, "c/1"));
       putRow("c/2", "value");
-      assertPrompt("guard", () -> mirror.write(transaction -> transaction.requireAbsent(ROWS, "c/1")));
+      assertPrompt(
+          "guard", () -> mirror.write(transaction -> transaction.requireAbsent(ROWS, "c/1")));
       long revision = putRow("c/2", "value");
       assertPrompt("readAtLeast", () -> mirror.readAtLeast(revision, View::getRevision));
       putRow("c/2", "value");
@@ -163,7 +167,8 @@ class PartialMirrorSyncTest extends RecoveryFixture {
   /** Returns the answer to a request for each chunk, from an identity with {@code keyPrefixes}. */
   private List<String> requestChunks(Machine peer, List<String> keyPrefixes) {
     Machine requester =
-        new Machine("requester" + fleet.network.getMachines().size(), fleet.scheduler, fleet.network);
+        new Machine(
+            "requester" + fleet.network.getMachines().size(), fleet.scheduler, fleet.network);
     requester.setIdentity(new Identity(requester.getHost(), Role.READER, keyPrefixes));
     SimulatedProcess requesterProcess = requester.startProcess();
     UUID clusterId = new UUID(1, 1);

@@ -1,5 +1,6 @@
 package io.revmirror.client.internal.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.client.ChangeListener;
@@ -14,12 +15,13 @@ import io.revmirror.client.View;
 import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.Futures;
 import io.revmirror.client.internal.replica.ReplicaBackend;
-import io.revmirror.client.internal.replica.ReplicaView;
 import io.revmirror.client.internal.support.Timeouts;
 import io.revmirror.client.internal.sync.MirrorSync;
 import io.revmirror.client.internal.sync.RetainedState;
 import io.revmirror.client.internal.trace.TraceListener;
+import io.revmirror.engine.model.Scope;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -55,10 +57,10 @@ final class DefaultMirror extends AbstractClient implements Mirror {
       Duration maxAge, Function<View, T> reader) {
     long maxAgeNanos = Timeouts.toTimeoutNanos("maxAge", maxAge);
     long minRevision = waitForMinRevision(0);
-    ReplicaBackend backend = (ReplicaBackend) getBackend();
-    ReplicaView view = backend.openReplicaView(minRevision, 0, maxAgeNanos);
-    ReadResult<T> result = runReader(backend.limitToScope(view), reader);
-    return new StaleReadResult<>(result.value(), result.revision(), view.getCheckedStaleness());
+    ReplicaBackend.StaleView stale =
+        ((ReplicaBackend) getBackend()).openStaleView(minRevision, maxAgeNanos);
+    ReadResult<T> result = runReader(stale.view(), reader);
+    return new StaleReadResult<>(result.value(), result.revision(), stale.checkedStaleness().get());
   }
 
   @Override
@@ -83,6 +85,14 @@ final class DefaultMirror extends AbstractClient implements Mirror {
       Duration minLatency, Consumer<TransactionTrace> listener) {
     return registerTraceListener(
         new TraceListener(requireNonNull(minLatency, "minLatency"), listener));
+  }
+
+  @Override
+  public List<String> getKeyspaces() {
+    Scope scope = state.getScopeCheck().getScope();
+    return scope.isAll()
+        ? List.of()
+        : scope.getPrefixes().stream().map(prefix -> new String(prefix, UTF_8)).toList();
   }
 
   @Override

@@ -18,8 +18,10 @@ import io.revmirror.engine.EngineView;
 import io.revmirror.engine.ViewExpiredException;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.stream.StreamDemand;
+import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * callback (P8): a flag set by another thread would be wrong right after a pause.
  */
 public final class ReplicaBackend implements ReadBackend {
+  /** {@code checkedStaleness} gives the bound that the view's last check of it has found. */
+  public record StaleView(SourceView view, Supplier<Duration> checkedStaleness) {}
+
   private static final long BACKPRESSURE_AGE_NANOS = MILLISECONDS.toNanos(800);
   private static final long YIELD_NANOS = MILLISECONDS.toNanos(20);
   private static final int MAX_YIELD_COUNT = 50;
@@ -114,13 +119,18 @@ public final class ReplicaBackend implements ReadBackend {
         openReplicaView(minRevision, requestedRevision, StalenessBound.MAX_STALENESS_NANOS));
   }
 
-  /** Returns the view that a reader may use. */
-  public SourceView limitToScope(ReplicaView view) {
+  /** Like {@link #openView}, with the staleness bound {@code maxAgeNanos}. */
+  public StaleView openStaleView(long minRevision, long maxAgeNanos) {
+    ReplicaView view = openReplicaView(minRevision, 0, maxAgeNanos);
+    return new StaleView(limitToScope(view), view::getCheckedStaleness);
+  }
+
+  /** Every view leaves this package through this method (P13). */
+  private SourceView limitToScope(ReplicaView view) {
     return scopeCheck == null ? view : new ScopedView(view, scopeCheck);
   }
 
-  /** Like {@link #openView}, with another bound. Pass the result to {@link #limitToScope}. */
-  public ReplicaView openReplicaView(long minRevision, long requestedRevision, long maxAgeNanos) {
+  private ReplicaView openReplicaView(long minRevision, long requestedRevision, long maxAgeNanos) {
     // The confirmation is loaded before the view is opened, so the view includes its revision.
     Confirmation confirmation = replica.getConfirmation();
     long nowNanos = context.getNanoTime();

@@ -1,17 +1,17 @@
 package io.revmirror.client.internal.cache;
 
-import io.revmirror.engine.model.TransactionId;
-import io.revmirror.engine.batch.ChangeBatchBuilder;
-import io.revmirror.engine.store.OffHeapEngine;
-import io.revmirror.engine.Engine;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import io.revmirror.engine.Engine;
+import io.revmirror.engine.batch.ChangeBatchBuilder;
 import io.revmirror.engine.disk.Disk;
 import io.revmirror.engine.disk.LocalDisk;
+import io.revmirror.engine.model.TransactionId;
+import io.revmirror.engine.store.OffHeapEngine;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,7 +25,12 @@ class CacheLogTest {
     try (CacheLog log = new CacheLog(disk, directory, scope)) {
       log.startSegment(1);
       log.appendBlock(
-          List.of(new ChangeBatchBuilder(1, 0).beginCommit(TransactionId.NONE).deleteRow(scope).endCommit().build()));
+          List.of(
+              new ChangeBatchBuilder(1, 0)
+                  .beginCommit(TransactionId.NONE)
+                  .deleteRow(scope)
+                  .endCommit()
+                  .build()));
     }
 
     assertThat(replayLog(directory, new byte[] {2})).isEqualTo(1);
