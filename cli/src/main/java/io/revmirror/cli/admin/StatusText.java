@@ -1,5 +1,7 @@
 package io.revmirror.cli.admin;
 
+import java.util.TreeMap;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.cli.command.TerminalText;
@@ -19,6 +21,9 @@ import java.util.stream.Stream;
 
 /** Formats the status of a cluster as tables for a terminal. */
 final class StatusText {
+  private static final int MAX_LISTED_MIRROR_COUNT = 100;
+  private static final int WORST_MIRROR_COUNT = 20;
+
   private StatusText() {}
 
   static String formatStatus(StatusDocument status) {
@@ -46,10 +51,7 @@ final class StatusText {
                 .filter(node -> !node.detail().isEmpty())
                 .map(StatusText::formatDetail)
                 .collect(Collectors.joining("\n")),
-            formatTable(
-                List.of("MIRROR", "ADDRESS", "NODE", "STATE", "REVISION", "LAG"),
-                status.mirrors(),
-                StatusText::getMirrorCells),
+            formatMirrors(status.mirrors()),
             formatTable(
                 List.of("BACKUP", "NODE", "SAVED REVISION", "LAG"),
                 status.backups(),
@@ -77,6 +79,38 @@ final class StatusText {
                 entry -> List.of(entry.key(), entry.indexName(), entry.conflictCount())))
         .filter(section -> !section.isEmpty())
         .collect(Collectors.joining("\n\n"));
+  }
+
+  /** A large fleet is counted by node and state, and only its worst mirrors are listed. */
+  static String formatMirrors(List<StatusDocument.AttachedMirror> mirrors) {
+    List<String> header = List.of("MIRROR", "ADDRESS", "NODE", "STATE", "REVISION", "LAG");
+    if (mirrors.size() <= MAX_LISTED_MIRROR_COUNT) {
+      return formatTable(header, mirrors, StatusText::getMirrorCells);
+    }
+    record Group(int nodeId, String state) {}
+    Map<Group, Integer> countsByGroup =
+        new TreeMap<>(Comparator.comparingInt(Group::nodeId).thenComparing(Group::state));
+    mirrors.forEach(
+        attached ->
+            countsByGroup.merge(
+                new Group(attached.nodeId(), attached.mirror().state()), 1, Integer::sum));
+    List<StatusDocument.AttachedMirror> worstMirrors =
+        mirrors.stream()
+            .sorted(
+                Comparator.comparing(
+                    StatusDocument.AttachedMirror::mirror,
+                    Comparator.comparing(
+                            (MirrorStatus mirror) -> mirror.servesReads() || !mirror.holdsCopy())
+                        .thenComparingLong(mirror -> -mirror.lagRevisions())))
+            .limit(WORST_MIRROR_COUNT)
+            .toList();
+    return formatTable(
+            List.of("NODE", "STATE", "MIRRORS"),
+            List.copyOf(countsByGroup.entrySet()),
+            count -> List.of(count.getKey().nodeId(), count.getKey().state(), count.getValue()))
+        + "\n\nthe worst %d of %d mirrors; --json lists all\n"
+            .formatted(WORST_MIRROR_COUNT, mirrors.size())
+        + formatTable(header, worstMirrors, StatusText::getMirrorCells);
   }
 
   private static String formatUpgrade(StatusDocument status) {

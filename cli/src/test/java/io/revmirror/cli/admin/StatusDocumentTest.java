@@ -1,5 +1,6 @@
 package io.revmirror.cli.admin;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.cli.admin.StatusDocument.AttachedMirror;
@@ -34,6 +35,24 @@ class StatusDocumentTest {
 
     assertThat(StatusDocument.mergeReports(List.of(abandoned, current, suspended)))
         .containsExactly(current, suspended);
+  }
+
+  @Test
+  void countsALargeFleetAndListsItsUnresponsiveMirrorFirst() {
+    List<AttachedMirror> mirrors = new ArrayList<>();
+    for (int index = 0; index < 1000; index++) {
+      MirrorStatus mirror =
+          new MirrorStatus(
+              "api-" + index, new Endpoint("app", 1), true, "READY", 9, 1, index == 700 ? 5000 : 0, 0, 0, index);
+      mirrors.add(new AttachedMirror(2 + index % 2, mirror.evaluateAt(9)));
+    }
+
+    List<String> lines = StatusText.formatMirrors(mirrors).replaceAll(" +", " ").lines().toList();
+
+    assertThat(lines)
+        .hasSize(27)
+        .startsWith("NODE STATE MIRRORS", "2 READY 499", "2 UNRESPONSIVE 1", "3 READY 500");
+    assertThat(lines.get(7)).startsWith("api-700 ");
   }
 
   private static AttachedMirror createReport(
