@@ -102,17 +102,21 @@ final class SimulatedFleet implements AutoCloseable {
     return members.getLast();
   }
 
-  /** Starts a node that is in no other node's or client's configuration, and adds it. */
-  void addReplica(int nodeId, Machine machine) throws IOException {
+  /** Starts an empty node that is in no other node's or client's configuration. */
+  io.revmirror.protocol.cluster.Member startReplica(int nodeId, Machine machine)
+      throws IOException {
     Endpoint endpoint = new Endpoint(machine.getHost(), Endpoint.DEFAULT_PORT);
     nodeMachines.put(nodeId, machine);
     endpoints.put(nodeId, endpoint);
     NodeConfig config = createConfig(nodeId).withClientLoopCount(1);
     endpoints.remove(nodeId);
     startNode(config);
-    var replica =
-        new io.revmirror.protocol.cluster.Member(
-            nodeId, endpoint, io.revmirror.protocol.cluster.Member.Kind.REPLICA);
+    return new io.revmirror.protocol.cluster.Member(
+        nodeId, endpoint, io.revmirror.protocol.cluster.Member.Kind.REPLICA);
+  }
+
+  void addReplica(int nodeId, Machine machine) throws IOException {
+    var replica = startReplica(nodeId, machine);
     runAsOperator(admin -> admin.addMember(replica, Duration.ofSeconds(30)).join());
   }
 

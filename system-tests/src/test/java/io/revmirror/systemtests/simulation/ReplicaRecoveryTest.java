@@ -1,0 +1,73 @@
+package io.revmirror.systemtests.simulation;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.revmirror.client.StoreClient;
+import io.revmirror.client.admin.NodeReport;
+import io.revmirror.client.internal.admin.DefaultAdminClient;
+import io.revmirror.protocol.admin.NodeRole;
+import io.revmirror.protocol.admin.RecoveryPlan;
+import io.revmirror.testkit.Machine;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** {@code recover} in a cluster of three voters, with node 4 as a replica. */
+class ReplicaRecoveryTest extends RecoveryFixture {
+  private final StoreClient client;
+
+  ReplicaRecoveryTest() throws IOException {
+    super(3);
+    Machine machine = new Machine("replica", fleet.scheduler, fleet.network);
+    waitForResult(admin.addMember(fleet.startReplica(4, machine), TIMEOUT));
+    waitForResult(admin.waitUntilReady(TIMEOUT));
+    client = connectClient();
+    putValue(client, "first");
+    fleet.runInterval(1);
+  }
+
+  @Test
+  void replicaStaysAReplicaAndCompletesNoMajority() throws IOException {
+    rebootOnly(List.of(3));
+
+    RecoveryPlan plan = recoverFromNode3();
+
+    assertThat(plan.sourceId()).isEqualTo(3);
+    assertThat(plan.hasIntactMajority()).isFalse();
+    assertThat(listRoles()).containsExactly(NodeRole.LEADER, NodeRole.REPLICA);
+  }
+
+  @Test
+  void commitThatOnlyTheReplicaStillHasIsKept() throws IOException {
+    fleet.getNodeMachine(3).losePower();
+    fleet.scheduler.runFor(SECONDS.toNanos(2));
+    putValue(client, "second");
+    fleet.runInterval(1);
+    rebootOnly(List.of(3));
+
+    assertThat(recoverFromNode3().sourceId()).isEqualTo(4);
+
+    assertThat(listRoles()).containsExactlyInAnyOrder(NodeRole.LEADER, NodeRole.FOLLOWER);
+    assertThat(readValue(client)).hasValue("second");
+  }
+
+  @Test
+  void absentReplicaIsRemovedAndCostsNoMajority() throws IOException {
+    fleet.getNodeMachine(4).losePower();
+    rebootOnly(List.of(1, 2));
+
+    assertThat(recoverWithout(List.of(3, 4)).plan().hasIntactMajority()).isTrue();
+
+    assertThat(listRoles()).containsExactlyInAnyOrder(NodeRole.LEADER, NodeRole.FOLLOWER);
+  }
+
+  private RecoveryPlan recoverFromNode3() {
+    ((DefaultAdminClient) admin).setEndpoints(List.of(fleet.getEndpoints().getLast()));
+    return recoverWithout(List.of(1, 2)).plan();
+  }
+
+  private List<NodeRole> listRoles() {
+    return waitForResult(admin.getStatus()).nodes().stream().map(NodeReport::role).toList();
+  }
+}
