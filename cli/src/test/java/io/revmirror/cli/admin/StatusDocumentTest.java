@@ -1,11 +1,11 @@
 package io.revmirror.cli.admin;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.cli.admin.StatusDocument.AttachedMirror;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.admin.MirrorStatus;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -43,7 +43,16 @@ class StatusDocumentTest {
     for (int index = 0; index < 1000; index++) {
       MirrorStatus mirror =
           new MirrorStatus(
-              "api-" + index, new Endpoint("app", 1), true, "READY", 9, 1, index == 700 ? 5000 : 0, 0, 0, index);
+              "api-" + index,
+              new Endpoint("app", 1),
+              true,
+              "READY",
+              9,
+              1,
+              index == 700 ? 5000 : 0,
+              0,
+              0,
+              index);
       mirrors.add(new AttachedMirror(2 + index % 2, mirror.evaluateAt(9)));
     }
 
