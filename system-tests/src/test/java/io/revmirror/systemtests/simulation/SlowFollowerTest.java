@@ -1,5 +1,8 @@
 package io.revmirror.systemtests.simulation;
 
+import io.revmirror.protocol.read.DelayProbe;
+import io.revmirror.protocol.Message;
+import java.util.stream.IntStream;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -125,6 +128,24 @@ class SlowFollowerTest {
     fleet.network.delayLinks(machines, machines, DELAY_NANOS, FAULT_DURATION_NANOS);
     fleet.runInterval(10);
     assertThat(fleet.getMoveCount()).isZero();
+  }
+
+  @Test
+  void mirrorQueuesOneRoundOfDelayProbesWhileTheLeaderStalls() {
+    fleet.runInterval(2);
+    List<Message> sentMessages = new ArrayList<>();
+    fleet.members.getFirst().machine().getProcess()
+        .setSendInterceptor(
+            message -> {
+              sentMessages.add(message);
+              return message;
+            });
+    int leaderId = IntStream.rangeClosed(1, 5).filter(id -> fleet.getNode(id).isLeader()).sum();
+
+    fleet.getNodeMachine(leaderId).getProcess().pauseFor(SECONDS.toNanos(1));
+    fleet.scheduler.runFor(MILLISECONDS.toNanos(370));
+
+    assertThat(sentMessages).filteredOn(DelayProbe.class::isInstance).hasSize(4);
   }
 
   @Test

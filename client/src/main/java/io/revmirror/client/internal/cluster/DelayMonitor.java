@@ -1,5 +1,6 @@
 package io.revmirror.client.internal.cluster;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -29,6 +30,7 @@ public final class DelayMonitor {
   private static final long MARGIN_NANOS = MILLISECONDS.toNanos(1);
   private static final long TIMER_MARGIN_NANOS = MILLISECONDS.toNanos(5);
   private static final long PROBE_TIMEOUT_NANOS = SECONDS.toNanos(2);
+  private static final long MAX_ROUND_WAIT_NANOS = SECONDS.toNanos(1);
   private static final long UNANSWERED_NANOS = PingTimer.MAX_NANOS;
 
   /** After the first answer, a round waits this many times as long for the others. */
@@ -44,6 +46,9 @@ public final class DelayMonitor {
   private long tickCount;
   private long idleSlots = IDLE_TIMEOUT_SLOTS;
   private long slotsUntilRound;
+
+  /** While no follower answers, as without a leader, further rounds would only queue on all. */
+  private @Nullable Round unansweredRound;
 
   /** Of the fastest follower. */
   private long medianNanos;
@@ -105,6 +110,8 @@ public final class DelayMonitor {
     if (++tickCount % TICKS_PER_SLOT == 0
         && idleSlots++ < IDLE_TIMEOUT_SLOTS
         && --slotsUntilRound <= 0
+        && (unansweredRound == null
+            || context.hasPassed(unansweredRound.startNanos() + MAX_ROUND_WAIT_NANOS))
         && cluster.getLeader() != null
         && currentNode.get().isPresent()) {
       slotsUntilRound = ROUTINE_INTERVAL_SLOTS;
@@ -115,6 +122,7 @@ public final class DelayMonitor {
 
   private void startRound() {
     Round round = new Round(listFollowers(), context.getNanoTime(), new HashMap<>());
+    unansweredRound = round.links().isEmpty() ? null : round;
     for (NodeLink link : round.links()) {
       Futures.handleReply(
           link.getConnection().call(new DelayProbe(), DelayProbe.class, PROBE_TIMEOUT_NANOS),
@@ -126,6 +134,7 @@ public final class DelayMonitor {
   private void onAnswered(Round round, NodeLink link) {
     long roundTripNanos = context.getNanoTime() - round.startNanos();
     if (round.roundTripsNanos().isEmpty()) {
+      unansweredRound = null;
       long waitNanos = CUTOFF_FACTOR * roundTripNanos + TIMER_MARGIN_NANOS;
       long endNanos = context.getNanoTime() + waitNanos;
       context.getLoop().schedule(waitNanos, () -> finishRound(round, endNanos));
