@@ -1,5 +1,6 @@
 package io.revmirror.server.propagation;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.revmirror.protocol.propagation.MinRevisionReport;
@@ -37,6 +38,14 @@ public final class ReadPermits {
 
   private final Map<MinRevisionChannel, PermitHolder> holdersByChannel = new HashMap<>();
   private final List<Waiter> waiters = new ArrayList<>();
+
+  /**
+   * The holder with the lowest readable revision at the last update. No other holder's report can
+   * release a waiter, so a barrier scans the holders a few times instead of once for each.
+   */
+  private @Nullable PermitHolder slowestHolder;
+
+  private long maxAwaitedRevision;
   private boolean isUpdateQueued;
   private boolean isPollScheduled;
 
@@ -57,9 +66,13 @@ public final class ReadPermits {
       MinRevisionChannel channel, String identityName, MinRevisionReport report) {
     loop.execute(
         () -> {
-          bindChannel(channel, new HolderKey(identityName, report.holderId()))
-              .raiseMinRevision(report.revision());
-          queueUpdate();
+          PermitHolder holder = bindChannel(channel, new HolderKey(identityName, report.holderId()));
+          holder.raiseMinRevision(report.revision());
+          if (holder.equals(slowestHolder)) {
+            queueUpdate();
+          } else if (!waiters.isEmpty()) {
+            holder.requestMinRevision(maxAwaitedRevision, nanoClock.getAsLong());
+          }
         });
   }
 
@@ -111,11 +124,15 @@ public final class ReadPermits {
   private void updateWaiters() {
     isUpdateQueued = false;
     long nowNanos = nanoClock.getAsLong();
-    long maxAwaitedRevision = waiters.stream().mapToLong(Waiter::revision).max().orElse(0);
+    maxAwaitedRevision = waiters.stream().mapToLong(Waiter::revision).max().orElse(0);
     long minReadableRevision = Long.MAX_VALUE;
     for (PermitHolder holder : holdersByKey.values()) {
       holder.requestMinRevision(maxAwaitedRevision, nowNanos);
-      minReadableRevision = Math.min(minReadableRevision, holder.getMinReadableRevision(nowNanos));
+      long readableRevision = holder.getMinReadableRevision(nowNanos);
+      if (readableRevision <= minReadableRevision) {
+        minReadableRevision = readableRevision;
+        slowestHolder = holder;
+      }
     }
     releaseWaiters(minReadableRevision, nowNanos);
     if (!isPollScheduled && !waiters.isEmpty()) {
