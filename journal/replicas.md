@@ -52,3 +52,15 @@ The simulation has no TLS handshake and no congestion window.
 |---|---|---|---|---|
 | 1 ms | 106 | 496 | 496 | 496 |
 | 150 ms | 547 | 1,147 | 1,147 | 997 |
+
+## Two more regions (T16)
+
+`drivers/measure-regions INSTALLATION 16000 replicas 10 --mirrors 12 --records 200000 --read-rate 15000`, one run on 32 idle cores at 6,000 txn/s. Each region has ten mirrors behind a proxy that delays
+bytes and adds the round trips of TCP and TLS to each connection. It has no congestion window, loss or compression. Both replicas were paused after 10 s.
+
+| Region | Received, MB/s: with its replica | After the pause | Greatest staleness, ms: with its replica | After the pause | Refused reads |
+|---|---|---|---|---|---|
+| 70 ms | 2.34 | 22.6 | 181 | 949 | 0 |
+| 150 ms | 2.34 | 23.0 | 267 | 1,473 | 0 |
+
+So the stream crosses once. A fallback over 150 ms leaves 0.5 s of the staleness bound, so a region that is over 200 ms away needs two replicas.

@@ -59,8 +59,12 @@ void main(String[] arguments) throws Exception {
     ProcessHandle.of(pid).orElseThrow().destroyForcibly();
   }
   long killNanos = System.nanoTime();
-  mirrors.getFirst().write(txn -> txn.put(ROWS, "a", "3"));
-  IO.println("first_commit_after_leader_loss_ms " + (System.nanoTime() - killNanos) / 1_000_000);
+  Thread.ofPlatform()
+      .start(
+          () -> {
+            writer.write(txn -> txn.put(ROWS, "a", "3"));
+            IO.println("first_commit_after_leader_loss_ms " + (System.nanoTime() - killNanos) / 1_000_000);
+          });
   long refusalCount = 0;
   long maxStalenessMillis = 0;
   while (System.nanoTime() - killNanos < 5e9) {

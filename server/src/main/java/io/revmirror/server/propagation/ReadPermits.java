@@ -1,6 +1,5 @@
 package io.revmirror.server.propagation;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.revmirror.protocol.propagation.MinRevisionReport;
@@ -11,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The permits that this process has issued: the answer to a probe lets a mirror read until 2 s
@@ -66,7 +66,8 @@ public final class ReadPermits {
       MinRevisionChannel channel, String identityName, MinRevisionReport report) {
     loop.execute(
         () -> {
-          PermitHolder holder = bindChannel(channel, new HolderKey(identityName, report.holderId()));
+          PermitHolder holder =
+              bindChannel(channel, new HolderKey(identityName, report.holderId()));
           holder.raiseMinRevision(report.revision());
           if (holder.equals(slowestHolder)) {
             queueUpdate();

@@ -1,8 +1,5 @@
 package io.revmirror.systemtests.simulation;
 
-import io.revmirror.protocol.read.DelayProbe;
-import io.revmirror.protocol.Message;
-import java.util.stream.IntStream;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +8,8 @@ import io.revmirror.client.Client;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.internal.admin.DefaultAdminClient;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.read.DelayProbe;
 import io.revmirror.testkit.ApplicationThread;
 import io.revmirror.testkit.Degradation;
 import io.revmirror.testkit.Machine;
@@ -19,6 +18,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -134,7 +134,11 @@ class SlowFollowerTest {
   void mirrorQueuesOneRoundOfDelayProbesWhileTheLeaderStalls() {
     fleet.runInterval(2);
     List<Message> sentMessages = new ArrayList<>();
-    fleet.members.getFirst().machine().getProcess()
+    fleet
+        .members
+        .getFirst()
+        .machine()
+        .getProcess()
         .setSendInterceptor(
             message -> {
               sentMessages.add(message);
