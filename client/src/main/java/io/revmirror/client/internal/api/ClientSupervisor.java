@@ -1,5 +1,8 @@
 package io.revmirror.client.internal.api;
 
+import io.revmirror.client.internal.warmup.LibraryWarmUp;
+import io.revmirror.client.internal.sync.MirrorSync;
+import io.revmirror.client.MirrorState;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.revmirror.client.internal.ClientContext;
@@ -20,6 +23,10 @@ import org.slf4j.LoggerFactory;
  */
 final class ClientSupervisor {
   private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+
+  /** A program that ends sooner than this after its mirror has loaded gets no warm-up. */
+  private static final int WARM_UP_DELAY_CHECKS = 8;
+
   private static final int MIN_FREE_HEAP_BYTES = 2 << 20;
   private static final Logger LOGGER = LoggerFactory.getLogger(ClientSupervisor.class);
 
@@ -35,6 +42,9 @@ final class ClientSupervisor {
 
   /** The context of a restart that has not finished. */
   private @Nullable ClientContext successorContext;
+
+  private int readyCheckCount;
+  private volatile @Nullable LibraryWarmUp warmUp;
 
   ClientSupervisor(Supplier<ClientContext> contextFactory, @Nullable RetainedState mirrorState) {
     this.contextFactory = contextFactory;
@@ -79,6 +89,9 @@ final class ClientSupervisor {
     if (watchdog != null) {
       watchdog.close();
     }
+    if (warmUp != null) {
+      warmUp.close();
+    }
     termination.complete(null);
   }
 
@@ -94,6 +107,19 @@ final class ClientSupervisor {
     }
     if (isClosed && components.context().beginClose().isDone()) {
       close();
+    } else {
+      startWarmUpIfDue();
+    }
+  }
+
+  private void startWarmUpIfDue() {
+    MirrorSync sync = components.sync();
+    if (sync != null
+        && warmUp == null
+        && LibraryWarmUp.isNeeded()
+        && sync.getStatistics().state() == MirrorState.READY
+        && ++readyCheckCount >= WARM_UP_DELAY_CHECKS) {
+      warmUp = LibraryWarmUp.tryStart();
     }
   }
 

@@ -1,0 +1,86 @@
+package io.revmirror.client.internal.warmup;
+
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a {@link WarmUpLoad} in the background, once for each JVM.
+ *
+ * <p>The JVM optimizes a method after 5,000 calls, so the commit path of a mirror with a moderate
+ * rate is compiled in the first burst, in all mirrors of a fleet at once. Compiled code is also
+ * discarded at the first branch or class that it has not seen. The load therefore runs the same
+ * classes as an application does, sockets included, and takes the branches of a conflict, a full
+ * window, a large batch and a failover. See journal/library-warm-up.md.
+ */
+public final class LibraryWarmUp implements AutoCloseable {
+  private static final int ROUND_COUNT = 200;
+  private static final long ROUND_INTERVAL_NANOS = 40_000_000;
+
+  /** The load holds a few MiB, which a smaller heap may not have to spare. */
+  private static final long MIN_HEAP_BYTES = 100 << 20;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(LibraryWarmUp.class);
+
+  /** Set while a warm-up runs, and for good once one has ended by itself. */
+  private static final AtomicBoolean IS_CLAIMED = new AtomicBoolean(!isUseful());
+
+  /** Belongs to the warm-up that holds the claim. A later one continues a canceled one. */
+  private static int finishedRoundCount;
+
+  private final Thread thread;
+  private volatile boolean isCanceled;
+
+  private LibraryWarmUp() {
+    thread = Thread.ofPlatform().name("revmirror-warm-up").daemon().unstarted(this::runRounds);
+  }
+
+  /** Returns whether {@link #tryStart} would start a warm-up now. */
+  public static boolean isNeeded() {
+    return !IS_CLAIMED.get();
+  }
+
+  /** Returns null if another warm-up is running or has finished, or if it is disabled. */
+  public static @Nullable LibraryWarmUp tryStart() {
+    if (!IS_CLAIMED.compareAndSet(false, true)) {
+      return null;
+    }
+    LibraryWarmUp warmUp = new LibraryWarmUp();
+    warmUp.thread.start();
+    return warmUp;
+  }
+
+  /** Cancels the remaining rounds, and waits until all threads and sockets are closed. */
+  @Override
+  public void close() {
+    isCanceled = true;
+    try {
+      thread.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** The last test is for a JVM without the optimizing compiler. */
+  private static boolean isUseful() {
+    return !"false".equals(System.getProperty("revmirror.warmUp"))
+        && Runtime.getRuntime().maxMemory() >= MIN_HEAP_BYTES
+        && !System.getProperty("java.vm.info", "").matches(".*(emulated-client|interpreted).*");
+  }
+
+  private void runRounds() {
+    try (WarmUpLoad load = WarmUpLoad.start()) {
+      while (finishedRoundCount < ROUND_COUNT && !isCanceled) {
+        load.runRound(finishedRoundCount++);
+        LockSupport.parkNanos(ROUND_INTERVAL_NANOS);
+      }
+      LOGGER.debug("The warm-up has ended with {}", load.getStatistics());
+    } catch (RuntimeException | OutOfMemoryError e) {
+      LOGGER.debug("The warm-up has failed", e);
+      return;
+    }
+    IS_CLAIMED.set(finishedRoundCount == ROUND_COUNT);
+  }
+}
