@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 final class ClientSupervisor {
   private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
 
-  /** A program that ends sooner than this after its mirror has loaded gets no warm-up. */
+  /** A program that only reads, or ends within this many checks of its first commit, gets none. */
   private static final int WARM_UP_DELAY_CHECKS = 8;
 
   private static final int MIN_FREE_HEAP_BYTES = 2 << 20;
@@ -43,7 +43,7 @@ final class ClientSupervisor {
   /** The context of a restart that has not finished. */
   private @Nullable ClientContext successorContext;
 
-  private int readyCheckCount;
+  private int warmUpCheckCount;
   private volatile @Nullable LibraryWarmUp warmUp;
 
   ClientSupervisor(Supplier<ClientContext> contextFactory, @Nullable RetainedState mirrorState) {
@@ -113,12 +113,11 @@ final class ClientSupervisor {
   }
 
   private void startWarmUpIfDue() {
-    MirrorSync sync = components.sync();
-    if (sync != null
+    if (mirrorState != null
         && warmUp == null
         && LibraryWarmUp.isNeeded()
-        && sync.getStatistics().state() == MirrorState.READY
-        && ++readyCheckCount >= WARM_UP_DELAY_CHECKS) {
+        && components.transactions().getStatistics().commitCount() > 0
+        && ++warmUpCheckCount >= WARM_UP_DELAY_CHECKS) {
       warmUp = LibraryWarmUp.tryStart();
     }
   }

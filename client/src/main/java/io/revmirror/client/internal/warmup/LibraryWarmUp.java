@@ -1,5 +1,7 @@
 package io.revmirror.client.internal.warmup;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +18,10 @@ import org.slf4j.LoggerFactory;
  * window, a large batch and a failover. See journal/library-warm-up.md.
  */
 public final class LibraryWarmUp implements AutoCloseable {
-  private static final int ROUND_COUNT = 200;
-  private static final long ROUND_INTERVAL_NANOS = 40_000_000;
+  private static final int ROUND_COUNT = 90;
+
+  /** Each JVM takes a random pace, so that mirrors that start together do not compile together. */
+  private static final long MAX_ROUND_INTERVAL_NANOS = MILLISECONDS.toNanos(300);
 
   /** The load holds a few MiB, which a smaller heap may not have to spare. */
   private static final long MIN_HEAP_BYTES = 100 << 20;
@@ -56,6 +60,7 @@ public final class LibraryWarmUp implements AutoCloseable {
   @Override
   public void close() {
     isCanceled = true;
+    LockSupport.unpark(thread);
     try {
       thread.join();
     } catch (InterruptedException e) {
@@ -71,10 +76,13 @@ public final class LibraryWarmUp implements AutoCloseable {
   }
 
   private void runRounds() {
+    long intervalNanos = ThreadLocalRandom.current().nextLong(MAX_ROUND_INTERVAL_NANOS);
     try (WarmUpLoad load = WarmUpLoad.start()) {
       while (finishedRoundCount < ROUND_COUNT && !isCanceled) {
         load.runRound(finishedRoundCount++);
-        LockSupport.parkNanos(ROUND_INTERVAL_NANOS);
+        if (!isCanceled) {
+ LockSupport.parkNanos(intervalNanos);
+}
       }
       LOGGER.debug("The warm-up has ended with {}", load.getStatistics());
     } catch (RuntimeException | OutOfMemoryError e) {

@@ -113,7 +113,6 @@ final class StubCluster implements AutoCloseable {
   @Override
   public void close() {
     environment.close();
-    store.close();
   }
 
   private void startNode(int nodeId) {
@@ -131,7 +130,7 @@ final class StubCluster implements AutoCloseable {
   private void electLeader() {
     leaderId = failedNodeId % NODE_COUNT + 1;
     failedNodeId = 0;
-    history = history.withEpoch(new ClusterHistory.Epoch(++term, store.getRevision()));
+    history = history.withEpoch(new ClusterHistory.Epoch(++term, store.getPendingRevision()));
     links.forEach(ClientLink::pushState);
   }
 
@@ -201,7 +200,7 @@ final class StubCluster implements AutoCloseable {
           store.discardBatchesThrough(probe.appliedRevision());
           yield store.getState();
         }
-        case DelayProbe _ -> new DelayProbe(store.getRevision());
+        case DelayProbe _ -> new DelayProbe(store.getPendingRevision());
         case Subscribe subscribe -> {
           streamedRevision = subscribe.revision();
           yield new Subscribed();
@@ -210,7 +209,7 @@ final class StubCluster implements AutoCloseable {
         case OpenSession _ -> new SessionOpened(++requestCount);
         case ResolveRequest _ ->
             ++requestCount % 2 == 0
-                ? new Resolved(true, store.getRevision())
+                ? new Resolved(true, store.getPendingRevision())
                 : new Resolved(false, 0);
         default -> new Failure(ErrorCode.NOT_LEADER, "node " + nodeId + " is a stub");
       };
@@ -227,9 +226,9 @@ final class StubCluster implements AutoCloseable {
         }
         byte[] key = request.readKeys().getFirst();
         connection.send(
-            requestId, new Conflict(Keys.ROW_SPACE, key, store.getRevision(), requestCount));
+            requestId, new Conflict(Keys.ROW_SPACE, key, store.getPendingRevision(), requestCount));
       } else {
-        Committed reply = new Committed(store.commitWrites(request), 0);
+        Committed reply = new Committed(store.addCommit(request.transactionId()), 0);
         if (request.allowsDelayedReply() && requestCount % 7 != 0) {
           connection.sendLazily(requestId, reply);
         } else {
@@ -240,14 +239,10 @@ final class StubCluster implements AutoCloseable {
     }
 
     private void streamBatches() {
-      if (streamedRevision < store.getRevision()) {
+      if (streamedRevision < store.getPendingRevision()) {
         List<ChangeBatch> batches = store.getBatchesAfter(streamedRevision);
-        streamedRevision = store.getRevision();
-        if (deliveryCount % 11 == 0 && CompressedBatchFrame.canHold(batches)) {
-          pushMessage(CompressedBatchFrame.compressBatches(batches));
-        } else {
-          batches.forEach(batch -> pushMessage(new BatchFrame(batch)));
-        }
+        streamedRevision = store.getPendingRevision();
+        batches.forEach(batch -> pushMessage(new BatchFrame(batch)));
       }
     }
 

@@ -1,5 +1,7 @@
 package io.revmirror.client.internal.warmup;
 
+import java.util.ArrayList;
+import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.batch.ChangeBatch;
@@ -22,107 +24,91 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of a {@link StubCluster}, with one index. It validates nothing, and makes a batch of
- * each commit. Loop-confined.
+ * The rows of a {@link StubCluster}, with one index. They never change: a commit takes a revision,
+ * and its writes are dropped. Loop-confined.
  */
-final class StubStore implements AutoCloseable {
+final class StubStore {
   static final String KEY_PREFIX = "warm-up/";
   static final String INDEX_NAME = "by_owner";
+  static final int ROW_COUNT = 500;
 
   private static final int INDEX_ID = 1;
-  private static final String VALUE_PREFIX = "{\"owner\":\"";
-  private static final int OWNER_LENGTH = "owner-1000".length();
 
-  private final Engine engine = OffHeapEngine.createEmpty(Engine.INITIAL_REVISION, 0);
   private final Deque<ChangeBatch> retainedBatches = new ArrayDeque<>();
+  private final long digest;
+  private ChangeBatch lastBatch = createFirstBatch();
+  private @Nullable ChangeBatchBuilder openBatch;
 
   StubStore() {
-    IndexSpec spec = IndexSpec.of(INDEX_NAME, KEY_PREFIX, IndexField.ofJson("/owner"));
-    applyCommit(
-        createBuilder()
-            .beginCommit(TransactionId.NONE)
-            .putIndex(IndexDefinition.ofReady(INDEX_ID, spec)));
+    try (Engine engine = OffHeapEngine.createEmpty(Engine.INITIAL_REVISION, 0)) {
+      engine.apply(lastBatch);
+      digest = engine.getWriterView().getDigest();
+    }
+    retainedBatches.add(lastBatch);
   }
 
   /** A few owners have many rows, and many have none. */
   static String sampleOwner() {
-    return "owner-" + (999 + (int) Math.pow(5_000, ThreadLocalRandom.current().nextDouble()));
+    return "owner-" + (int) Math.pow(ROW_COUNT, ThreadLocalRandom.current().nextDouble());
   }
 
   static String createValue(String owner) {
     String padding = "x".repeat(ThreadLocalRandom.current().nextInt(250));
-    return VALUE_PREFIX + owner + "\",\"note\":\"" + padding + "\"}";
+    return "{\"owner\":\"" + owner + "\",\"note\":\"" + padding + "\"}";
   }
 
-  long getRevision() {
-    return engine.getRevision();
+  /** Returns the revision of the last commit, which may be in the open batch. */
+  long getPendingRevision() {
+    return openBatch == null ? lastBatch.getRevision() : openBatch.getRevision();
   }
 
   ProbeReply getState() {
-    EngineView view = engine.getWriterView();
-    return new ProbeReply(view.getRevision(), view.getHistoryHash(), view.getDigest());
+    return new ProbeReply(lastBatch.getRevision(), lastBatch.getHistoryHash(), digest);
   }
 
-  /** Applies the puts and deletes of {@code request}, and returns its revision. */
-  long commitWrites(CommitRequest request) {
-    ChangeBatchBuilder builder = createBuilder().beginCommit(request.transactionId());
-    for (Write write : request.writes()) {
-      if (write instanceof Write.Put put) {
-        addChanges(builder, put.key(), put.value());
-      } else if (write instanceof Write.Delete delete) {
-        addChanges(builder, delete.key(), null);
+  /** Adds a commit to the open batch, and returns its revision. */
+  long addCommit(TransactionId transactionId) {
+    if (openBatch == null) {
+      openBatch = new ChangeBatchBuilder(lastBatch.getRevision(), lastBatch.getHistoryHash());
+    }
+    return openBatch.beginCommit(transactionId).endCommit().getRevision();
+  }
+
+  /** Closes the open batch, and returns the retained batches after {@code revision}. */
+  List<ChangeBatch> getBatchesAfter(long revision) {
+    if (openBatch != null) {
+      lastBatch = openBatch.build();
+      openBatch = null;
+      retainedBatches.add(lastBatch);
+    }
+    List<ChangeBatch> batches = new ArrayList<>();
+    for (ChangeBatch batch : retainedBatches) {
+      if (batch.getRevision() > revision) {
+        batches.add(batch);
       }
     }
-    applyCommit(builder);
-    return getRevision();
-  }
-
-  List<ChangeBatch> getBatchesAfter(long revision) {
-    return retainedBatches.stream().filter(batch -> batch.getRevision() > revision).toList();
+    return batches;
   }
 
   void discardBatchesThrough(long revision) {
     retainedBatches.removeIf(batch -> batch.getRevision() <= revision);
   }
 
-  @Override
-  public void close() {
-    engine.close();
-  }
-
-  private ChangeBatchBuilder createBuilder() {
-    return new ChangeBatchBuilder(getRevision(), engine.getWriterView().getHistoryHash());
-  }
-
-  /** A null {@code value} deletes the row. */
-  private void addChanges(ChangeBatchBuilder builder, byte[] key, byte @Nullable [] value) {
-    StoredRow oldRow = engine.getWriterView().getRow(key);
-    byte[] oldEntry = oldRow == null ? null : deriveIndexKey(oldRow.value());
-    byte[] newEntry = value == null ? null : deriveIndexKey(value);
-    boolean isMoved = !Arrays.equals(oldEntry, newEntry);
-    if (oldEntry != null && isMoved) {
-      builder.removeIndexEntry(INDEX_ID, oldEntry, key);
+  private static ChangeBatch createFirstBatch() {
+    IndexSpec spec = IndexSpec.of(INDEX_NAME, KEY_PREFIX, IndexField.ofJson("/owner"));
+    ChangeBatchBuilder builder =
+        new ChangeBatchBuilder(Engine.INITIAL_REVISION, 0)
+            .beginCommit(TransactionId.NONE)
+            .putIndex(IndexDefinition.ofReady(INDEX_ID, spec))
+            .endCommit()
+            .beginCommit(TransactionId.NONE);
+    for (int index = 0; index < ROW_COUNT; index++) {
+      byte[] key = Keys.fromString(KEY_PREFIX + "device-" + index);
+      String owner = sampleOwner();
+      builder
+          .putRow(key, Keys.fromString(createValue(owner)), builder.getRevision() + 1, 1)
+          .addIndexEntry(INDEX_ID, new IndexKeyBuilder().appendString(owner).build(), key);
     }
-    if (value == null && oldRow != null) {
-      builder.deleteRow(key);
-    } else if (value != null && oldRow != null) {
-      builder.putRow(key, value, oldRow.createRevision(), oldRow.version() + 1);
-    } else if (value != null) {
-      builder.putRow(key, value, getRevision() + 1, 1);
-    }
-    if (newEntry != null && isMoved) {
-      builder.addIndexEntry(INDEX_ID, newEntry, key);
-    }
-  }
-
-  private static byte[] deriveIndexKey(byte[] value) {
-    return new IndexKeyBuilder().appendUtf8(value, VALUE_PREFIX.length(), OWNER_LENGTH).build();
-  }
-
-  private void applyCommit(ChangeBatchBuilder builder) {
-    ChangeBatch batch = builder.endCommit().build();
-    engine.apply(batch);
-    engine.publish();
-    retainedBatches.add(batch);
+    return builder.endCommit().build();
   }
 }

@@ -24,13 +24,10 @@ import java.util.function.Function;
  * {@link RevisionFloor}, and shares nothing but code with the application's clients.
  */
 final class WarmUpLoad implements AutoCloseable {
-  private static final int PACED_TRANSACTION_COUNT = 30;
+  private static final int PACED_TRANSACTION_COUNT = 10;
   private static final long PACED_INTERVAL_NANOS = 500_000;
-  private static final int BURST_TRANSACTION_COUNT = 70;
-  private static final int ROW_COUNT = 4_000;
-  private static final int BULK_ROW_COUNT = 300;
-  private static final int BULK_ROUND_PERIOD = 16;
-  private static final int FAILOVER_ROUND_PERIOD = 10;
+  private static final int BURST_TRANSACTION_COUNT = 90;
+  private static final int FAILOVER_ROUND_PERIOD = 8;
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   /** Shorter than a failover, so that some transactions are refused or end as unknown. */
@@ -51,7 +48,7 @@ final class WarmUpLoad implements AutoCloseable {
             .endpoints(cluster.getEndpoints())
             .clientName(cluster.getClientName())
             .revisionFloor(new RevisionFloor())
-            .connectTimeout(TIMEOUT)
+            .connectTimeout(Duration.ofSeconds(10))
             .commitTimeout(TIMEOUT)
             .connect();
   }
@@ -75,15 +72,12 @@ final class WarmUpLoad implements AutoCloseable {
     try (ListenerRegistration _ = roundIndex % 2 == 0 ? mirror.addTraceListener(_ -> {}) : null) {
       List<CompletableFuture<?>> results = new ArrayList<>();
       for (int index = 0; index < PACED_TRANSACTION_COUNT; index++) {
-        if (index % 10 == 0) {
+        if (index % 5 == 0) {
           runBlockingTransaction();
         } else {
           results.add(mirror.transactAsync(createBody()));
           LockSupport.parkNanos(PACED_INTERVAL_NANOS);
         }
-      }
-      if (roundIndex % BULK_ROUND_PERIOD < 4) {
-        results.add(mirror.transactAsync(createBulkBody(roundIndex % BULK_ROUND_PERIOD)));
       }
       for (int index = 0; index < BURST_TRANSACTION_COUNT; index++) {
         if (index == 20 && roundIndex % FAILOVER_ROUND_PERIOD == 5) {
@@ -126,8 +120,8 @@ final class WarmUpLoad implements AutoCloseable {
    * first. With four frequent classes it inlines none.
    */
   private static Function<Transaction, Object> createBody() {
-    String key = "device-" + ThreadLocalRandom.current().nextInt(ROW_COUNT);
-    byte[] rawKey = BYTES.toRawKey("route-" + ThreadLocalRandom.current().nextInt(ROW_COUNT));
+    String key = sampleKey();
+    byte[] rawKey = BYTES.toRawKey(sampleKey());
     String owner = StubStore.sampleOwner();
     String value = StubStore.createValue(owner);
     return switch (ThreadLocalRandom.current().nextInt(4)) {
@@ -153,9 +147,9 @@ final class WarmUpLoad implements AutoCloseable {
           };
       case 2 ->
           transaction -> {
-            transaction.get(STRINGS, key);
-            transaction.put(STRINGS, key, value);
-            return transaction.find(BY_OWNER.select(owner).limit(10));
+            transaction.find(BY_OWNER.select(owner).limit(3));
+            transaction.put(STRINGS, key, transaction.get(STRINGS, key).orElse(value));
+            return owner;
           };
       default ->
           transaction -> {
@@ -165,18 +159,8 @@ final class WarmUpLoad implements AutoCloseable {
     };
   }
 
-  /** Steps 0 and 1 insert two ranges of rows, and steps 2 and 3 delete them. */
-  private static Function<Transaction, Object> createBulkBody(int step) {
-    return transaction -> {
-      for (int index = 0; index < BULK_ROW_COUNT; index++) {
-        String key = "bulk-" + (step % 2 * BULK_ROW_COUNT + index);
-        if (step < 2) {
-          transaction.put(STRINGS, key, StubStore.createValue(StubStore.sampleOwner()));
-        } else {
-          transaction.delete(STRINGS, key);
-        }
-      }
-      return step;
-    };
+  /** A fifth of the keys are absent. */
+  private static String sampleKey() {
+    return "device-" + ThreadLocalRandom.current().nextInt(StubStore.ROW_COUNT * 5 / 4);
   }
 }
