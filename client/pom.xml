@@ -13,6 +13,11 @@
   <artifactId>revmirror-client-core</artifactId>
   <description>Mirror and StoreClient. Applications use the packaged revmirror-client.</description>
 
+  <properties>
+    <!-- Not the read path, whose views are allocated unless it is inlined whole. -->
+    <limited.classes>.*/internal/([^/]*|(cluster|commit|sync|trace|transaction|warmup)/.*|replica/Replica(Waiters)?)</limited.classes>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.revmirror</groupId>
@@ -53,4 +58,13 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>exec-maven-plugin</artifactId>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -15,6 +15,8 @@
 
   <properties>
     <jcstress.version>0.16</jcstress.version>
+    <!-- The classes that apply batches. -->
+    <limited.classes>.*/(BlockAllocator|ChangeWindow|Compactor|EngineMemory|GarbageQueue|(Index|Row|State)Writer|LeafSplicer|Node(Builder|Store)|Reclaimer|Tree(Balancer|Edit|Editor))</limited.classes>
   </properties>
 
   <dependencies>
@@ -40,6 +42,10 @@
 
   <build>
     <plugins>
+      <plugin>
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>exec-maven-plugin</artifactId>
+      </plugin>
       <plugin>
         <groupId>org.apache.maven.plugins</groupId>
         <artifactId>maven-compiler-plugin</artifactId>

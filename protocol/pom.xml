@@ -13,6 +13,11 @@
   <artifactId>revmirror-protocol</artifactId>
   <description>Wire messages, framing and TLS.</description>
 
+  <properties>
+    <!-- What a commit runs in the client and in the node. -->
+    <limited.classes>.*/protocol/(cluster|commit|delay|rpc|runtime|wire)/.*</limited.classes>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.revmirror</groupId>
@@ -41,4 +46,13 @@
       <artifactId>slf4j-api</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>exec-maven-plugin</artifactId>
+      </plugin>
+    </plugins>
+  </build>
 </project>
