@@ -1,5 +1,6 @@
 package io.revmirror.bench;
 
+import io.revmirror.bench.deploy.DeployCommand;
 import io.revmirror.bench.bulk.BulkCommand;
 import io.revmirror.bench.bulk.MemoryCommand;
 import io.revmirror.bench.degraded.DegradedCommand;
@@ -40,6 +41,7 @@ import picocli.CommandLine.Option;
       BarrierCommand.class,
       ReadsCommand.class,
       FailoverCommand.class,
+      DeployCommand.class,
       DegradedCommand.class,
       IntervalsCommand.class,
       ReloadCommand.class,

@@ -1,5 +1,6 @@
 package io.revmirror.bench;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -24,5 +25,16 @@ class RecoveryScenariosTest {
     JsonNode result = ScenarioRuns.runScenario(arguments + SMALL_RUN, directory);
 
     assertThat(result.get(fieldName).asDouble()).isPositive();
+  }
+
+  @Test
+  void deployRestartsEachMirrorOfAGroupAndKeepsItsHistory(@TempDir Path directory)
+      throws IOException {
+    JsonNode result = ScenarioRuns.runScenario("deploy" + SMALL_RUN, directory);
+
+    assertThat(result.get("restarts").asInt()).isEqualTo(1);
+    assertThat(result.get("mean_restart_seconds").asDouble()).isPositive();
+    assertThat(result.get("snapshot_bytes").asLong()).isZero();
+    assertThat(result.get("checked_commits").asLong()).isPositive();
   }
 }

@@ -1,5 +1,7 @@
 package io.revmirror.bench.coordinator;
 
+import java.util.ArrayList;
+import java.io.IOException;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.bench.check.ContentDigests;
@@ -42,6 +44,12 @@ public final class Coordinator {
   @FunctionalInterface
   public interface PhaseAction {
     void runDuring(Phase phase) throws Exception;
+  }
+
+  /** When the worker with a given setup ends its load and is replaced by a new process. */
+  @FunctionalInterface
+  public interface RestartSchedule {
+    List<Long> getRestartOffsets(WorkerMessage.Setup setup, Phase phase);
   }
 
   private final ScenarioOptions options;
@@ -89,6 +97,21 @@ public final class Coordinator {
   /** Like {@link #runPhase(List, PhaseAction)}, with {@code measured} instead of the option. */
   public PhaseResult runPhase(List<Workload> workloads, Duration measured, PhaseAction action)
       throws Exception {
+    return runPhase(workloads, measured, action, (_, _) -> List.of());
+  }
+
+  /**
+   * Like {@link #runPhase(List)}, and replaces worker processes meanwhile. The result has an entry
+   * for each process.
+   */
+  public PhaseResult runPhaseWithRestarts(List<Workload> workloads, RestartSchedule restarts)
+      throws Exception {
+    return runPhase(workloads, Duration.ofSeconds(options.measuredSeconds), _ -> {}, restarts);
+  }
+
+  private PhaseResult runPhase(
+      List<Workload> workloads, Duration measured, PhaseAction action, RestartSchedule restarts)
+      throws Exception {
     Progress.printLine(
         "running %s for %d + %d s"
             .formatted(workloads, nextWarmUp.toSeconds(), measured.toSeconds()));
@@ -96,29 +119,22 @@ public final class Coordinator {
     List<WorkerLink.ClockEstimate> clocks = estimateClocks();
     Phase phase = schedulePhase(measured);
     AtomicReference<StoreUsage> storeUsage = new AtomicReference<>();
-    Duration timeout = FINISH_TIMEOUT.plusNanos(phase.durationNanos());
+    List<WorkerResult> results = Collections.synchronizedList(new ArrayList<>());
     Tasks.runAll(
         List.of(
             () ->
                 workers.callWorkers(
                     workers.getWorkerCount(),
                     (index, link) ->
-                        link.sendRequest(
-                            new WorkerMessage.RunPhase(
-                                phase.shiftClock(clocks.get(index).offsetNanos()), workloads),
-                            timeout)),
+                        results.addAll(
+                            runWorker(index, link, phase, clocks.get(index).offsetNanos(), workloads, restarts))),
             () -> storeUsage.set(StoreUsage.measureUsage(store.cluster(), phase)),
             () -> action.runDuring(phase)));
     long clockErrorNanos = measureClockErrorNanos(clocks);
 
     long storeRevision = store.writer().readStoreRevision();
-    List<WorkerResult> results =
-        workers.callWorkers(
-            COLLECT_THREAD_COUNT,
-            (_, link) ->
-                (WorkerResult)
-                    link.sendRequest(
-                        new WorkerMessage.CollectResult(storeRevision), FINISH_TIMEOUT));
+    results.addAll(
+        workers.callWorkers(COLLECT_THREAD_COUNT, (_, link) -> collectResult(link, storeRevision)));
     return new PhaseResult(
         phase,
         results,
@@ -161,6 +177,38 @@ public final class Coordinator {
     ContentDigests.compareDigests(
         "a mirror", expected.indexDigests(), mirrored.digests().indexDigests(), violations);
     requireNoViolation(violations);
+  }
+
+  /**
+   * Runs {@code phase} on one worker and its successors, which are on the same machine and so have
+   * the same clock. Returns the results of all but the last.
+   */
+  private List<WorkerResult> runWorker(
+      int workerIndex, WorkerLink firstLink, Phase phase, long clockOffsetNanos, List<Workload> workloads, RestartSchedule restarts)
+      throws IOException {
+    Duration timeout = FINISH_TIMEOUT.plusNanos(phase.durationNanos());
+    Phase workerPhase = phase.shiftClock(clockOffsetNanos);
+    List<WorkerResult> results = new ArrayList<>();
+    WorkerLink link = firstLink;
+    long joinNanos = 0;
+    for (long restartNanos : restarts.getRestartOffsets(workers.getSetup(workerIndex), phase)) {
+      link.sendRequest(
+          new WorkerMessage.RunPhase(workerPhase.selectInterval(joinNanos, restartNanos), workloads),
+          timeout);
+      results.add(collectResult(link, 0));
+      link = workers.restartWorker(workerIndex);
+      joinNanos = phase.getElapsedNanos() + START_DELAY.toNanos();
+    }
+    link.sendRequest(
+        new WorkerMessage.RunPhase(
+            workerPhase.selectInterval(joinNanos, phase.durationNanos()), workloads),
+        timeout);
+    return results;
+  }
+
+  private static WorkerResult collectResult(WorkerLink link, long storeRevision) throws IOException {
+    return (WorkerResult)
+        link.sendRequest(new WorkerMessage.CollectResult(storeRevision), FINISH_TIMEOUT);
   }
 
   private CommitFloor measureFloor() throws InterruptedException {

@@ -88,7 +88,7 @@ public record PhaseResult(
             report.putNumber(
                 name + part + "_cpu_cores",
                 phase.toCores(group.stream().map(WorkerResult::cpuUsage).mapToLong(getNanos).sum())
-                    / group.size());
+                    / (double) group.stream().map(WorkerResult::roleIndex).distinct().count());
     addCores.accept("", CpuUsage::totalNanos);
     if (group.getFirst().role() == WorkerRole.MIRROR) {
       addCores.accept("_harness", CpuUsage::harnessNanos);

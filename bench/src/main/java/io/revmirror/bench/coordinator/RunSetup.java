@@ -76,6 +76,7 @@ final class RunSetup {
     reportStartTimes(
         workers.setUpWorkers(
             options.target,
+            scenario.restartsMirrors(),
             (role, roleIndex) -> routeWorker(role, roleIndex, endpoints),
             getEchoEndpoints,
             dataset));

@@ -35,6 +35,11 @@ public abstract class ScenarioCommand implements Callable<Integer> {
     return false;
   }
 
+  /** Returns whether the scenario restarts the loaded mirrors, which then have cache directories. */
+  protected boolean restartsMirrors() {
+    return false;
+  }
+
   /** Returns whether the local nodes reach each other through {@link #getNetwork}. */
   protected boolean hasPeerProxies() {
     return false;

@@ -83,6 +83,7 @@ final class WorkerPool implements AutoCloseable {
   /** Waits for all workers, assigns their roles and waits until each has opened its client. */
   List<StartTime> setUpWorkers(
       TargetName target,
+      boolean hasRestarts,
       BiFunction<WorkerRole, Integer, String> getEndpoints,
       Function<WorkerLink, String> getEchoEndpoints,
       Dataset dataset)
@@ -90,6 +91,9 @@ final class WorkerPool implements AutoCloseable {
     Progress.printLine("waiting for " + totalCount + " worker processes");
     listener.setSoTimeout(ACCEPT_POLL_MILLIS);
     Timing.waitUntil(totalCount + " worker processes", JOIN_TIMEOUT, this::acceptWorkers);
+    if (!hasRestarts) {
+      listener.close();
+    }
     sortLinks();
     workerCounts.forEach(
         (role, roleCount) -> {
@@ -99,6 +103,7 @@ final class WorkerPool implements AutoCloseable {
                     role,
                     roleIndex,
                     roleCount,
+                    hasRestarts,
                     target,
                     getEndpoints.apply(role, roleIndex),
                     getEchoEndpoints.apply(links.get(setups.size())),
@@ -123,7 +128,6 @@ final class WorkerPool implements AutoCloseable {
       while (links.size() < totalCount) {
         links.add(new WorkerLink(listener.accept()));
       }
-      listener.close();
       return true;
     } catch (SocketTimeoutException noConnection) {
       localProcesses.requireAllRunning();
@@ -144,6 +148,25 @@ final class WorkerPool implements AutoCloseable {
               : countsByLaunchId.merge(launchId, 1, Integer::sum));
     }
     links.sort(Comparator.comparing(link -> requireNonNull(turns.get(link))));
+  }
+
+  WorkerMessage.Setup getSetup(int workerIndex) {
+    return setups.get(workerIndex);
+  }
+
+  /** Ends a local worker, and returns the link to its successor once that has opened its client. */
+  WorkerLink restartWorker(int workerIndex) throws IOException {
+    try (WorkerLink previous = links.get(workerIndex)) {
+      previous.sendRequest(new WorkerMessage.CloseClient(), SETUP_TIMEOUT);
+    }
+    localProcesses.removeProcess(links.get(workerIndex).getHello().pid());
+    localProcesses.startProcess();
+    // New processes are interchangeable until their setup.
+    listener.setSoTimeout(Math.toIntExact(JOIN_TIMEOUT.toMillis()));
+    WorkerLink link = new WorkerLink(listener.accept());
+    links.set(workerIndex, link);
+    link.sendRequest(setups.get(workerIndex), SETUP_TIMEOUT);
+    return link;
   }
 
   WorkerLink getFirstLink(WorkerRole role) {

@@ -23,7 +23,9 @@ final class Propagation {
         if (revision != CommitSamples.FAILED && phase.isMeasured(acknowledgedNanos)) {
           long slowestNanos = acknowledgedNanos;
           for (RevisionTimeline timeline : timelines) {
+            if (acknowledgedNanos >= timeline.joinNanos()) {
             slowestNanos = Math.max(slowestNanos, timeline.getVisibleNanos(revision));
+}
           }
           delays.recordNanos(slowestNanos - acknowledgedNanos);
         }

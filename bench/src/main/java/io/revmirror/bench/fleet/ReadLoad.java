@@ -25,6 +25,7 @@ public final class ReadLoad {
 
   static final String POINT_READ_NANOS = "pointReadNanos";
   static final String LOOKUP_NANOS = "lookupNanos";
+  static final String JOIN_NANOS = "joinNanos";
   static final String VISIBLE_REVISIONS = "visibleRevisions";
   static final String VISIBLE_SINCE_NANOS = "visibleSinceNanos";
 
@@ -67,7 +68,7 @@ public final class ReadLoad {
   /** Reads until the phase ends, then waits for one fresh read. */
   public void issueReads() throws Exception {
     // The mirrors' ticks are spread evenly, as independent servers' would be.
-    long tickNanos = TICK_NANOS * worker.getSetup().roleIndex() / worker.getSetup().roleCount();
+    long tickNanos = phase.joinNanos() + TICK_NANOS * worker.getSetup().roleIndex() / worker.getSetup().roleCount();
     while (tickNanos < phase.durationNanos()) {
       phase.sleepUntil(tickNanos);
       runTick(tickNanos);
@@ -78,6 +79,7 @@ public final class ReadLoad {
     reader.publishSamples();
     recorder.putValues(ANSWERED_COUNT, Arrays.stream(dropWarmUp(answeredCounts)).sum());
     recorder.putValues(REFUSED_COUNTS, dropWarmUp(refusedCounts));
+    recorder.putValues(JOIN_NANOS, phase.joinNanos());
     recorder.putValues(VISIBLE_REVISIONS, visibleRevisions.toLongArray());
     recorder.putValues(VISIBLE_SINCE_NANOS, visibleSinceNanos.toLongArray());
   }

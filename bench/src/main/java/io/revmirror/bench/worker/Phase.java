@@ -10,11 +10,22 @@ import io.revmirror.bench.system.Timing;
  * @param startNanos the start on the {@link System#nanoTime} clock of the process that holds this
  * @param warmUpNanos the offset at which measurement starts
  * @param durationNanos the offset at which the load ends
+ * @param joinNanos the offset at which the load begins: 0, unless the process has restarted
  */
-public record Phase(long seed, long startNanos, long warmUpNanos, long durationNanos) {
+public record Phase(
+    long seed, long startNanos, long warmUpNanos, long durationNanos, long joinNanos) {
+  public Phase(long seed, long startNanos, long warmUpNanos, long durationNanos) {
+    this(seed, startNanos, warmUpNanos, durationNanos, 0);
+  }
+
+  /** Returns this phase for a process whose load runs from {@code fromNanos} to {@code toNanos}. */
+  public Phase selectInterval(long fromNanos, long toNanos) {
+    return new Phase(seed, startNanos, warmUpNanos, toNanos, Math.min(fromNanos, toNanos));
+  }
+
   /** Returns this phase for a clock that is {@code clockOffsetNanos} ahead. */
   public Phase shiftClock(long clockOffsetNanos) {
-    return new Phase(seed, startNanos + clockOffsetNanos, warmUpNanos, durationNanos);
+    return new Phase(seed, startNanos + clockOffsetNanos, warmUpNanos, durationNanos, joinNanos);
   }
 
   public long getElapsedNanos() {

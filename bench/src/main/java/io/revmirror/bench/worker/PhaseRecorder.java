@@ -45,7 +45,7 @@ public final class PhaseRecorder {
   /** Returns a generator that differs by phase, worker and {@code purpose}. */
   public RandomGenerator createRandom(String purpose) {
     String streamName = worker.getSetup().role() + "/" + purpose;
-    long streamSeed = Mixer.deriveSeed(phase.seed(), streamName.hashCode());
+    long streamSeed = Mixer.deriveSeed(phase.seed() + phase.joinNanos(), streamName.hashCode());
     return new SplittableRandom(Mixer.deriveSeed(streamSeed, worker.getSetup().roleIndex()));
   }
 
@@ -104,6 +104,7 @@ public final class PhaseRecorder {
             putValues(CommitSeries.START_DELAY_PREFIX + name, series.getStartDelayNanos()));
     return new WorkerResult(
         worker.getSetup().role(),
+        worker.getSetup().roleIndex(),
         System.getProperty(Worker.HOST_NAME_PROPERTY, worker.getLocalHost()),
         commits,
         valuesByName,

@@ -27,6 +27,7 @@ public final class PoissonArrivals {
     this.random = random;
     meanIntervalNanos = Timing.NANOS_PER_SECOND / ratePerSecond;
     this.phase = phase;
+    offsetNanos = (double) phase.joinNanos();
   }
 
   /** Moves to the next arrival, without waiting; returns false if it is past the phase. */

@@ -1,5 +1,7 @@
 package io.revmirror.bench.worker;
 
+import io.revmirror.bench.driver.revmirror.RevmirrorMirror;
+import java.nio.file.Path;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.bench.check.Violations;
@@ -43,7 +45,8 @@ public final class Worker {
     client =
         switch (setup.role()) {
           case DIRECT_WRITER -> system.openWriter(setup.endpoints(), tls);
-          case MIRROR, PASSIVE_MIRROR, PAUSED_MIRROR, HEAVY_CLIENT ->
+          case MIRROR -> setup.hasCacheDirectory() ? openCachedMirror() : system.openMirror(setup.endpoints(), tls);
+          case PASSIVE_MIRROR, PAUSED_MIRROR, HEAVY_CLIENT ->
               system.openMirror(setup.endpoints(), tls);
           case COLD_MIRROR, PARTIAL_PROCESS -> null;
         };
@@ -103,6 +106,12 @@ public final class Worker {
   /** Gives a worker without a client its mirror. */
   public void setMirror(TargetMirror mirror) {
     client = mirror;
+  }
+
+  /** The workers of one machine share a temporary directory, which outlives each of them. */
+  private TargetMirror openCachedMirror() {
+    Path directory = Path.of(System.getProperty("java.io.tmpdir"), "mirror-" + setup.roleIndex());
+    return new RevmirrorMirror(createMirrorBuilder().cacheDirectory(directory).connect());
   }
 
   int getSourceNodeId() {

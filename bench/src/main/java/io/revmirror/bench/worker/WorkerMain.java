@@ -105,6 +105,10 @@ public final class WorkerMain {
                 ContentDigests.readClient(requireNonNull(worker).getDataset(), worker.getClient()));
         case WorkerMessage.GetSourceNode _ ->
             new WorkerMessage.SourceNode(requireNonNull(worker).getSourceNodeId());
+        case WorkerMessage.CloseClient _ -> {
+          requireNonNull(worker).closeClient();
+          yield new WorkerMessage.Done();
+        }
         default -> new WorkerMessage.Failed("not a request: " + request);
       };
     } catch (Exception failure) {

@@ -23,6 +23,7 @@ public sealed interface WorkerMessage
         WorkerMessage.Content,
         WorkerMessage.GetSourceNode,
         WorkerMessage.SourceNode,
+        WorkerMessage.CloseClient,
         WorkerMessage.Done,
         WorkerMessage.Failed,
         WorkerResult {
@@ -39,6 +40,7 @@ public sealed interface WorkerMessage
       WorkerRole role,
       int roleIndex,
       int roleCount,
+      boolean hasCacheDirectory,
       TargetName target,
       String endpoints,
       String echoEndpoints,
@@ -73,6 +75,9 @@ public sealed interface WorkerMessage
 
   /** The node that the worker's mirror follows, or 0 if there is none. */
   record SourceNode(int nodeId) implements WorkerMessage {}
+
+  /** Closes the client, as an application does before it exits; answered by {@link Done}. */
+  record CloseClient() implements WorkerMessage {}
 
   /** Acknowledges a request. */
   record Done() implements WorkerMessage {}

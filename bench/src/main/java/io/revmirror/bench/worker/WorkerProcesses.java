@@ -1,5 +1,6 @@
 package io.revmirror.bench.worker;
 
+import java.util.concurrent.CopyOnWriteArrayList;
 import io.revmirror.bench.system.TemporaryDirectory;
 import io.revmirror.cli.cluster.JavaProcess;
 import io.revmirror.protocol.Endpoint;
@@ -17,7 +18,8 @@ public final class WorkerProcesses implements AutoCloseable {
 
   private final long launchId = UUID.randomUUID().getLeastSignificantBits();
   private final TemporaryDirectory temporaryDirectory;
-  private final List<Process> processes = new ArrayList<>();
+  private final List<Process> processes = new CopyOnWriteArrayList<>();
+  private final ProcessBuilder builder;
 
   /** Starts {@code processCount} workers that connect to {@code coordinator}. */
   public WorkerProcesses(Endpoint coordinator, int processCount, WorkerOptions options)
@@ -34,7 +36,7 @@ public final class WorkerProcesses implements AutoCloseable {
     if (options.tlsDirectory != null) {
       arguments.add(options.tlsDirectory.toString());
     }
-    ProcessBuilder builder =
+    builder =
         JavaProcess.createBuilder(jvmOptions, WorkerMain.class.getName(), arguments)
             .redirectOutput(ProcessBuilder.Redirect.DISCARD)
             .redirectError(ProcessBuilder.Redirect.INHERIT);
@@ -47,8 +49,18 @@ public final class WorkerProcesses implements AutoCloseable {
                     && (option.startsWith("-Dio.netty.")
                         || option.startsWith("--sun-misc-unsafe")));
     for (int index = 0; index < processCount; index++) {
-      processes.add(builder.start());
+      startProcess();
     }
+  }
+
+  public synchronized void startProcess() throws IOException {
+    processes.add(builder.start());
+  }
+
+  /** Waits for the exit of a worker whose connection was closed. */
+  public void removeProcess(long pid) {
+    findProcess(pid).orElseThrow().onExit().join();
+    processes.removeIf(process -> process.pid() == pid);
   }
 
   /** Returns the random number by which these workers identify their parent. */

@@ -8,6 +8,7 @@ import java.util.Map;
 /**
  * What one worker recorded in one phase.
  *
+ * @param roleIndex equal for a process that was restarted and for its successor
  * @param commits the samples of each {@link CommitSeries}, by name
  * @param values the measurements of {@link PhaseRecorder#putValues}, by name
  * @param violations the wrong answers that the worker detected by itself
@@ -15,6 +16,7 @@ import java.util.Map;
  */
 public record WorkerResult(
     WorkerRole role,
+    int roleIndex,
     String hostName,
     Map<String, CommitSamples> commits,
     Map<String, long[]> values,
