@@ -60,7 +60,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <!-- The simulation schedules virtual threads itself, and abandons those of killed processes. -->
-          <argLine>--enable-native-access=ALL-UNNAMED -Xmx3g -XX:+UseParallelGC --add-opens java.base/java.lang=ALL-UNNAMED -Djdk.trackAllThreads=false</argLine>
+          <argLine>--enable-native-access=ALL-UNNAMED -Xmx3g -Drevmirror.warmUp=false -XX:+UseParallelGC --add-opens java.base/java.lang=ALL-UNNAMED -Djdk.trackAllThreads=false</argLine>
           <systemPropertyVariables>
             <slf4j.provider>io.revmirror.testkit.SimulationLogProvider</slf4j.provider>
             <slf4j.internal.verbosity>WARN</slf4j.internal.verbosity>

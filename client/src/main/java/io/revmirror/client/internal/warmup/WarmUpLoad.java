@@ -24,6 +24,8 @@ import java.util.function.Function;
  * {@link RevisionFloor}, and shares nothing but code with the application's clients.
  */
 final class WarmUpLoad implements AutoCloseable {
+  static final int FIRST_FAILOVER_ROUND = 5;
+
   private static final int PACED_TRANSACTION_COUNT = 10;
   private static final long PACED_INTERVAL_NANOS = 500_000;
   private static final int BURST_TRANSACTION_COUNT = 90;
@@ -80,7 +82,7 @@ final class WarmUpLoad implements AutoCloseable {
         }
       }
       for (int index = 0; index < BURST_TRANSACTION_COUNT; index++) {
-        if (index == 20 && roundIndex % FAILOVER_ROUND_PERIOD == 5) {
+        if (index == 20 && roundIndex % FAILOVER_ROUND_PERIOD == FIRST_FAILOVER_ROUND) {
           cluster.failLeader();
         }
         results.add(
