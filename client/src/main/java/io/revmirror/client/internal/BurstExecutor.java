@@ -58,7 +58,12 @@ public final class BurstExecutor implements UnboundedExecutor {
     startSpareThread();
   }
 
-  private void startSpareThread() {
+  /** Queues {@code task}. The caller restores the invariant with {@link #startSpareThread}. */
+  void addTask(Runnable task) {
+    tasks.add(task);
+  }
+
+  void startSpareThread() {
     if (!tasks.isEmpty() && hasSpareThread.compareAndSet(false, true)) {
       try {
         threads.execute(this::runTasks);

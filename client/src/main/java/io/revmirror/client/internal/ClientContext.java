@@ -58,6 +58,7 @@ public final class ClientContext {
   private final List<Runnable> closeHandlers = new ArrayList<>();
   private final CompletableFuture<@Nullable Void> closeFuture = new CompletableFuture<>();
   private CompletableFuture<?> cleanupFuture = CompletableFuture.allOf();
+  private @Nullable BurstExecutor executorToStart;
   private volatile boolean isClosed;
   private volatile boolean hasLostCall;
   private volatile boolean isRestarting;
@@ -182,8 +183,26 @@ public final class ClientContext {
           () -> submitTask(executor, task, onRejected),
           isObsolete,
           reason -> reportRejection(onRejected, reason));
+    } else if (executor instanceof BurstExecutor burstExecutor && !isClosed && loop.isInEventLoop()) {
+      submitAfterTurn(burstExecutor, task);
     } else {
       submitTask(executor, task, onRejected);
+    }
+  }
+
+  /**
+   * Starts one thread for all tasks of this turn of the loop, such as the completions of a batch. A
+   * thread that started at once would end each time that it has caught up with the loop.
+   */
+  private void submitAfterTurn(BurstExecutor executor, Runnable task) {
+    executor.addTask(task);
+    if (!executor.equals(executorToStart)) {
+      executorToStart = executor;
+      loop.execute(
+          () -> {
+            executorToStart = null;
+            executor.startSpareThread();
+          });
     }
   }
 
@@ -233,15 +252,21 @@ public final class ClientContext {
    * fails if the client is closed. They must be distinct: any thread that joins a future may run
    * its callbacks, and those of {@code operation} belong to the loop.
    */
-  public synchronized <T extends @Nullable Object> CompletableFuture<T> callOnLoop(
+  public <T extends @Nullable Object> CompletableFuture<T> callOnLoop(
       Consumer<CompletableFuture<T>> operation) {
+    return callOnLoop(loop, operation);
+  }
+
+  /** Enters the loop through {@code loopQueue}, whose owner must drain it in a close handler. */
+  public synchronized <T extends @Nullable Object> CompletableFuture<T> callOnLoop(
+      Executor loopQueue, Consumer<CompletableFuture<T>> operation) {
     if (isClosed) {
       return CompletableFuture.failedFuture(createClosedFailure());
     }
     CompletableFuture<T> result = new CompletableFuture<>();
     try {
       pendingCalls.addCall(result, getNanoTime() + NO_TIMEOUT_NANOS, result::completeExceptionally);
-      loop.execute(
+      loopQueue.execute(
           () -> {
             CompletableFuture<T> confined = new CompletableFuture<>();
             Futures.forwardOutcome(confined, result);

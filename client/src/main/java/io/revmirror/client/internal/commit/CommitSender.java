@@ -1,5 +1,6 @@
 package io.revmirror.client.internal.commit;
 
+import io.revmirror.protocol.commit.Conflict;
 import io.revmirror.client.CommitOutcome;
 import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.Futures;
@@ -32,6 +33,7 @@ public final class CommitSender {
   private final ClusterConnections cluster;
   private final StreamedOutcomes streamedOutcomes;
   private final Set<LeaderCall<?>> pendingCalls = new LinkedHashSet<>();
+  private final AttemptQueue firstAttempts;
   private final SessionOpener sessionOpener;
   private final SendWindow window;
   private final SendWindow byteWindow;
@@ -42,6 +44,7 @@ public final class CommitSender {
     this.streamedOutcomes = streamedOutcomes;
     this.context = context;
     this.cluster = cluster;
+    firstAttempts = new AttemptQueue(context.getLoop(), pendingCalls::size);
     sessionOpener = new SessionOpener(context::getNanoTime, this::advanceCalls);
     context.addComponent(this::onTick, this::abortCalls);
     window =
@@ -63,8 +66,9 @@ public final class CommitSender {
   }
 
   public CompletableFuture<AttemptResult> submitAttempt(CommitSubmission submission) {
+    // A retry may hold a lock, for which other transactions wait.
     return context.callOnLoop(
-        future ->
+ submission.grantToken() == Conflict.NO_GRANT ? firstAttempts : context.getLoop(),       future ->
             startCall(
                 new CommitAttempt(
                     context,
@@ -131,6 +135,7 @@ public final class CommitSender {
   }
 
   private void abortCalls() {
+    var _ = firstAttempts.runTasks();
     List.copyOf(pendingCalls).forEach(call -> call.abort(context.createClosedFailure()));
   }
 }
