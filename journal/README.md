@@ -76,6 +76,8 @@ the performance targets, which are [under Measurements](#measurements).
 - [garbage-collector](garbage-collector.md): Nodes use G1 without pretouching.
 - [synchronized-stalls](synchronized-stalls.md): Replicas stagger their periodic work; compiler options in nodes and a warm-up in mirrors did not pay.
 - [aot-cache](aot-cache.md): Nodes start with an AOT cache that a real cluster trains; its name has a checksum of the jars, because the JVM does not check them.
+- [library-warm-up](library-warm-up.md): The library runs its commit path against a stub, and the build limits inlining; a thorough warm-up made the burst worse.
+- [client-commit-cost](client-commit-cost.md): A busy client's commits share wake-ups and packets; system calls were over half of its loop.
 - [jit-warm-up](jit-warm-up.md): Repeated inlining and compile thresholds make warm-up slow; only the application can set the options that help.
 - [transport](transport.md): Put threads, time and message-level connections behind `Environment`, with Netty in production.
 - [stream-compression](stream-compression.md): Compress each batch once for a client loop, and only if its copies are large in total.

@@ -1,10 +1,10 @@
 package io.revmirror.bench;
 
-import io.revmirror.bench.deploy.DeployCommand;
 import io.revmirror.bench.bulk.BulkCommand;
 import io.revmirror.bench.bulk.MemoryCommand;
 import io.revmirror.bench.degraded.DegradedCommand;
 import io.revmirror.bench.degraded.IntervalsCommand;
+import io.revmirror.bench.deploy.DeployCommand;
 import io.revmirror.bench.echo.EchoCommand;
 import io.revmirror.bench.failover.FailoverCommand;
 import io.revmirror.bench.fleet.BarrierCommand;

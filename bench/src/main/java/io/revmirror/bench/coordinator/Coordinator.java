@@ -1,7 +1,5 @@
 package io.revmirror.bench.coordinator;
 
-import java.util.ArrayList;
-import java.io.IOException;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.bench.check.ContentDigests;
@@ -17,7 +15,9 @@ import io.revmirror.bench.worker.WorkerMessage;
 import io.revmirror.bench.worker.WorkerResult;
 import io.revmirror.bench.worker.WorkerRole;
 import io.revmirror.bench.worker.Workload;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
@@ -127,7 +127,13 @@ public final class Coordinator {
                     workers.getWorkerCount(),
                     (index, link) ->
                         results.addAll(
-                            runWorker(index, link, phase, clocks.get(index).offsetNanos(), workloads, restarts))),
+                            runWorker(
+                                index,
+                                link,
+                                phase,
+                                clocks.get(index).offsetNanos(),
+                                workloads,
+                                restarts))),
             () -> storeUsage.set(StoreUsage.measureUsage(store.cluster(), phase)),
             () -> action.runDuring(phase)));
     long clockErrorNanos = measureClockErrorNanos(clocks);
@@ -184,7 +190,12 @@ public final class Coordinator {
    * the same clock. Returns the results of all but the last.
    */
   private List<WorkerResult> runWorker(
-      int workerIndex, WorkerLink firstLink, Phase phase, long clockOffsetNanos, List<Workload> workloads, RestartSchedule restarts)
+      int workerIndex,
+      WorkerLink firstLink,
+      Phase phase,
+      long clockOffsetNanos,
+      List<Workload> workloads,
+      RestartSchedule restarts)
       throws IOException {
     Duration timeout = FINISH_TIMEOUT.plusNanos(phase.durationNanos());
     Phase workerPhase = phase.shiftClock(clockOffsetNanos);
@@ -193,7 +204,8 @@ public final class Coordinator {
     long joinNanos = 0;
     for (long restartNanos : restarts.getRestartOffsets(workers.getSetup(workerIndex), phase)) {
       link.sendRequest(
-          new WorkerMessage.RunPhase(workerPhase.selectInterval(joinNanos, restartNanos), workloads),
+          new WorkerMessage.RunPhase(
+              workerPhase.selectInterval(joinNanos, restartNanos), workloads),
           timeout);
       results.add(collectResult(link, 0));
       link = workers.restartWorker(workerIndex);
@@ -206,7 +218,8 @@ public final class Coordinator {
     return results;
   }
 
-  private static WorkerResult collectResult(WorkerLink link, long storeRevision) throws IOException {
+  private static WorkerResult collectResult(WorkerLink link, long storeRevision)
+      throws IOException {
     return (WorkerResult)
         link.sendRequest(new WorkerMessage.CollectResult(storeRevision), FINISH_TIMEOUT);
   }

@@ -35,7 +35,9 @@ public abstract class ScenarioCommand implements Callable<Integer> {
     return false;
   }
 
-  /** Returns whether the scenario restarts the loaded mirrors, which then have cache directories. */
+  /**
+   * Returns whether the scenario restarts the loaded mirrors, which then have cache directories.
+   */
   protected boolean restartsMirrors() {
     return false;
   }

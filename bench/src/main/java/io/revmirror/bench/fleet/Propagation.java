@@ -24,8 +24,8 @@ final class Propagation {
           long slowestNanos = acknowledgedNanos;
           for (RevisionTimeline timeline : timelines) {
             if (acknowledgedNanos >= timeline.joinNanos()) {
-            slowestNanos = Math.max(slowestNanos, timeline.getVisibleNanos(revision));
-}
+              slowestNanos = Math.max(slowestNanos, timeline.getVisibleNanos(revision));
+            }
           }
           delays.recordNanos(slowestNanos - acknowledgedNanos);
         }

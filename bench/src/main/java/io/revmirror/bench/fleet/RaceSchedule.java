@@ -29,10 +29,13 @@ final class RaceSchedule {
       throws InterruptedException {
     SplittableRandom random = new SplittableRandom(phase.seed());
     TransactionPlanner planner = new TransactionPlanner(worker.getDataset(), random, fleetRate);
-    PoissonArrivals arrivals = new PoissonArrivals(random, fleetRate * RACED_SHARE, phase.selectInterval(0, phase.durationNanos()));
+    PoissonArrivals arrivals =
+        new PoissonArrivals(
+            random, fleetRate * RACED_SHARE, phase.selectInterval(0, phase.durationNanos()));
     for (long raceIndex = 0; arrivals.moveToNext(); raceIndex++) {
       TransactionPlan plan = planner.samplePlan(EMPTY_ENTRY_PROBABILITY);
-      if (raceIndex % worker.getSetup().roleCount() == worker.getSetup().roleIndex() && arrivals.getOffsetNanos() >= phase.joinNanos()) {
+      if (raceIndex % worker.getSetup().roleCount() == worker.getSetup().roleIndex()
+          && arrivals.getOffsetNanos() >= phase.joinNanos()) {
         participant.startAt(arrivals.getOffsetNanos(), plan);
       }
     }

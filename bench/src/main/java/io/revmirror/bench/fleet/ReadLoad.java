@@ -68,7 +68,9 @@ public final class ReadLoad {
   /** Reads until the phase ends, then waits for one fresh read. */
   public void issueReads() throws Exception {
     // The mirrors' ticks are spread evenly, as independent servers' would be.
-    long tickNanos = phase.joinNanos() + TICK_NANOS * worker.getSetup().roleIndex() / worker.getSetup().roleCount();
+    long tickNanos =
+        phase.joinNanos()
+            + TICK_NANOS * worker.getSetup().roleIndex() / worker.getSetup().roleCount();
     while (tickNanos < phase.durationNanos()) {
       phase.sleepUntil(tickNanos);
       runTick(tickNanos);

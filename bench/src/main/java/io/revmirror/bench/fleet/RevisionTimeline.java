@@ -20,7 +20,7 @@ public record RevisionTimeline(long[] revisions, long[] sinceNanos, long joinNan
     return new RevisionTimeline(
         requireNonNull(mirror.values().get(ReadLoad.VISIBLE_REVISIONS)),
         requireNonNull(mirror.values().get(ReadLoad.VISIBLE_SINCE_NANOS)),
- requireNonNull(mirror.values().get(ReadLoad.JOIN_NANOS))[0]);
+        requireNonNull(mirror.values().get(ReadLoad.JOIN_NANOS))[0]);
   }
 
   /**

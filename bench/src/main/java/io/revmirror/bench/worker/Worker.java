@@ -1,7 +1,5 @@
 package io.revmirror.bench.worker;
 
-import io.revmirror.bench.driver.revmirror.RevmirrorMirror;
-import java.nio.file.Path;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.bench.check.Violations;
@@ -9,12 +7,14 @@ import io.revmirror.bench.data.Dataset;
 import io.revmirror.bench.driver.TargetClient;
 import io.revmirror.bench.driver.TargetMirror;
 import io.revmirror.bench.driver.TargetSystem;
+import io.revmirror.bench.driver.revmirror.RevmirrorMirror;
 import io.revmirror.bench.driver.revmirror.RevmirrorSystem;
 import io.revmirror.bench.echo.EchoClient;
 import io.revmirror.bench.system.Timing;
 import io.revmirror.client.MirrorBuilder;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.security.TlsConfig;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -45,7 +45,10 @@ public final class Worker {
     client =
         switch (setup.role()) {
           case DIRECT_WRITER -> system.openWriter(setup.endpoints(), tls);
-          case MIRROR -> setup.hasCacheDirectory() ? openCachedMirror() : system.openMirror(setup.endpoints(), tls);
+          case MIRROR ->
+              setup.hasCacheDirectory()
+                  ? openCachedMirror()
+                  : system.openMirror(setup.endpoints(), tls);
           case PASSIVE_MIRROR, PAUSED_MIRROR, HEAVY_CLIENT ->
               system.openMirror(setup.endpoints(), tls);
           case COLD_MIRROR, PARTIAL_PROCESS -> null;

@@ -1,6 +1,5 @@
 package io.revmirror.bench.worker;
 
-import java.util.concurrent.CopyOnWriteArrayList;
 import io.revmirror.bench.system.TemporaryDirectory;
 import io.revmirror.cli.cluster.JavaProcess;
 import io.revmirror.protocol.Endpoint;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /** The worker JVMs that this process started. Closing ends them and deletes their files. */
 public final class WorkerProcesses implements AutoCloseable {

@@ -183,7 +183,9 @@ public final class ClientContext {
           () -> submitTask(executor, task, onRejected),
           isObsolete,
           reason -> reportRejection(onRejected, reason));
-    } else if (executor instanceof BurstExecutor burstExecutor && !isClosed && loop.isInEventLoop()) {
+    } else if (executor instanceof BurstExecutor burstExecutor
+        && !isClosed
+        && loop.isInEventLoop()) {
       submitAfterTurn(burstExecutor, task);
     } else {
       submitTask(executor, task, onRejected);

@@ -1,6 +1,5 @@
 package io.revmirror.systemtests.client;
 
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import io.revmirror.client.Table;
 import io.revmirror.client.View;
 import io.revmirror.server.embedded.EmbeddedCluster;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -31,7 +31,10 @@ class LibraryWarmUpTest {
       Process process = builder.redirectErrorStream(true).start();
       try {
         assertThat(new String(process.getInputStream().readAllBytes(), UTF_8).lines())
-            .contains("commits 1, conflicts 0, further revisions 0", "running after close: false", "all threads have ended");
+            .contains(
+                "commits 1, conflicts 0, further revisions 0",
+                "running after close: false",
+                "all threads have ended");
       } finally {
         process.destroyForcibly();
       }
@@ -71,7 +74,10 @@ class LibraryWarmUpTest {
     private static boolean hasFrame(String methodName) {
       return Thread.getAllStackTraces().values().stream()
           .flatMap(Arrays::stream)
-          .anyMatch(frame -> frame.getMethodName().equals(methodName) && frame.getClassName().contains("WarmUp"));
+          .anyMatch(
+              frame ->
+                  frame.getMethodName().equals(methodName)
+                      && frame.getClassName().contains("WarmUp"));
     }
 
     private static boolean hasThread(String namePrefix) {

@@ -1,12 +1,10 @@
 package io.revmirror.client.internal.api;
 
-import io.revmirror.client.internal.warmup.LibraryWarmUp;
-import io.revmirror.client.internal.sync.MirrorSync;
-import io.revmirror.client.MirrorState;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.sync.RetainedState;
+import io.revmirror.client.internal.warmup.LibraryWarmUp;
 import io.revmirror.protocol.runtime.PeriodicThread;
 import java.lang.ref.Reference;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,5 @@
 package io.revmirror.client.internal.commit;
 
-import io.revmirror.protocol.commit.Conflict;
 import io.revmirror.client.CommitOutcome;
 import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.Futures;
@@ -9,6 +8,7 @@ import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.commit.CommitDeferred;
 import io.revmirror.protocol.commit.CommitWindow;
+import io.revmirror.protocol.commit.Conflict;
 import io.revmirror.protocol.rpc.RpcConnection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -68,7 +68,8 @@ public final class CommitSender {
   public CompletableFuture<AttemptResult> submitAttempt(CommitSubmission submission) {
     // A retry may hold a lock, for which other transactions wait.
     return context.callOnLoop(
- submission.grantToken() == Conflict.NO_GRANT ? firstAttempts : context.getLoop(),       future ->
+        submission.grantToken() == Conflict.NO_GRANT ? firstAttempts : context.getLoop(),
+        future ->
             startCall(
                 new CommitAttempt(
                     context,

@@ -1,6 +1,7 @@
 package io.revmirror.client.internal.warmup;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
@@ -81,8 +82,8 @@ public final class LibraryWarmUp implements AutoCloseable {
       while (finishedRoundCount < ROUND_COUNT && !isCanceled) {
         load.runRound(finishedRoundCount++);
         if (!isCanceled) {
- LockSupport.parkNanos(intervalNanos);
-}
+          LockSupport.parkNanos(intervalNanos);
+        }
       }
       LOGGER.debug("The warm-up has ended with {}", load.getStatistics());
     } catch (RuntimeException | OutOfMemoryError e) {

@@ -30,7 +30,6 @@ import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.protocol.runtime.SystemEnvironment;
 import io.revmirror.protocol.stream.BatchFrame;
-import io.revmirror.protocol.stream.CompressedBatchFrame;
 import io.revmirror.protocol.stream.FetchReply;
 import io.revmirror.protocol.stream.FetchRequest;
 import io.revmirror.protocol.stream.Subscribe;

@@ -1,23 +1,18 @@
 package io.revmirror.client.internal.warmup;
 
-import java.util.ArrayList;
-import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.Engine;
-import io.revmirror.engine.EngineView;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeBatchBuilder;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexKeyBuilder;
 import io.revmirror.engine.model.IndexSpec;
-import io.revmirror.engine.model.StoredRow;
+import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.engine.store.OffHeapEngine;
-import io.revmirror.protocol.commit.CommitRequest;
-import io.revmirror.protocol.commit.Write;
 import io.revmirror.protocol.read.ProbeReply;
 import java.util.ArrayDeque;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
