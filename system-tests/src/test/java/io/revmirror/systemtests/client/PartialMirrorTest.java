@@ -8,6 +8,7 @@ import static io.revmirror.systemtests.client.ClientFixture.assertFailsWith;
 import static io.revmirror.systemtests.client.ClientFixture.readText;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -19,9 +20,11 @@ import io.revmirror.client.Cursor;
 import io.revmirror.client.Index;
 import io.revmirror.client.Mirror;
 import io.revmirror.client.Query;
+import io.revmirror.client.Row;
 import io.revmirror.client.Snapshot;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.Table;
+import io.revmirror.client.Transaction;
 import io.revmirror.client.View;
 import io.revmirror.engine.model.FieldType;
 import io.revmirror.engine.model.IndexField;
@@ -36,6 +39,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.NoSuchElementException;
+import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -176,6 +181,47 @@ final class PartialMirrorTest {
     assertOutOfScope(() -> mirror.deletePrefix(DENIALS.toRawKey(""), _ -> {}));
     assertOutOfScope(() -> mirror.waitForIndex(DENIALS_BY_SUBJECT.getName(), TIMEOUT));
     assertThat(readText(writer, "denials/ann")).contains(ROW);
+  }
+
+  @Test
+  void readsAfterOwnWritesToAnyKeysEqualThoseOfAFullMirror() {
+    Mirror fullMirror = fixture.connectMirror();
+    for (int seed = 0; seed < 50; seed++) {
+      assertThat(runRandomBody(mirror, seed))
+          .as("seed %d", seed)
+          .isEqualTo(runRandomBody(fullMirror, seed));
+    }
+  }
+
+  /** Returns the results of reads inside the keyspaces, between writes that are never committed. */
+  private static List<Object> runRandomBody(Mirror client, int seed) {
+    List<Object> results = new ArrayList<>();
+    Consumer<Transaction> body =
+        transaction -> {
+          Random random = new Random(seed);
+          results.clear();
+          for (int step = 0; step < 12; step++) {
+            String prefix = List.of("a/", "devices/", "grants/", "other/").get(random.nextInt(4));
+            String key = prefix + "random" + random.nextInt(2);
+            switch (random.nextInt(4)) {
+              case 0 -> transaction.delete(TEXT, key);
+              case 1 -> transaction.increment(TEXT, key, "/year", 1);
+              case 2 -> transaction.patch(TEXT, key, "{\"owner\":\"globex\"}");
+              default -> transaction.put(TEXT, key, "{\"owner\":\"acme\"}");
+            }
+            Query<String> query =
+                random.nextBoolean()
+                    ? GRANTS.selectAll()
+                    : TEXT.getIndex(BY_OWNER.getName()).select();
+            results.add(
+                random.nextBoolean()
+                    ? transaction.count(query)
+                    : transaction.find(query.reverse().limit(3)).stream().map(Row::value).toList());
+          }
+          throw new NoSuchElementException();
+        };
+    assertThatExceptionOfType(NoSuchElementException.class).isThrownBy(() -> client.write(body));
+    return results;
   }
 
   /** A full mirror stores an omitted member only because it knows that an index reads it. */

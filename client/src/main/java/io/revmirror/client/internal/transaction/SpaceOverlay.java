@@ -188,7 +188,8 @@ final class SpaceOverlay {
           addedEntries.remove(entry.getPosition());
           removals.addPosition(entry.getPosition());
         }
-      } else if (coveredKeys.contains(key)) {
+      } else if (coveredKeys.contains(key) && base.getScopeCheck().getScope().containsKey(key)) {
+        // A partial mirror counts no range that has any other key.
         uncountedKeys.add(key);
       }
       for (IndexEntry entry : entries) {
