@@ -46,8 +46,8 @@ A cold mirror also makes its node read the log since the checkpoint, which is up
 | Slicing | 505 | 215, 187 |
 | Reader threads in all | 764 | 548, 403 |
 
-This cost follows the store, not the keyspace. It added about 0.7 s to the start. A mirror with a cache directory avoids most of it. The next step would be
-the snapshot on demand, or a bitmap of keyspaces for each log extent, which helps only keyspaces that are rarely written.
+This cost follows the store, not the keyspace. It added about 0.7 s to the start. A mirror with a cache directory avoids most of it. A snapshot on demand would not be much cheaper:
+a fiftieth of a checkpoint is 0.26 s, before the first chunk, and the replay averages half of its worst case. A bitmap of keyspaces for each log extent would help only those that are rarely written.
 
 With 6,000 commits a second of one row each, and 250 streams whose receivers discard the frames, two runs:
 

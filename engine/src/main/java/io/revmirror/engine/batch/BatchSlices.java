@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class BatchSlices {
 
   /** Beyond this multiple of the batch's size, further projections are encoded for each caller. */
-  private static final int MAX_CACHED_SIZE_RATIO = 4;
+  private static final int MAX_CACHED_SIZE_RATIO = 2;
 
   // The fields of a slice in the array.
   private static final int COMMIT_INDEX = 0;

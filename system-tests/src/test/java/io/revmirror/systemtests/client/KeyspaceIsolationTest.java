@@ -1,5 +1,7 @@
 package io.revmirror.systemtests.client;
 
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.snapshot.ChunkRedirect;
 import static io.revmirror.systemtests.client.ClientFixture.TEXT;
 import static io.revmirror.systemtests.client.ClientFixture.TIMEOUT;
 import static io.revmirror.systemtests.client.ClientFixture.assertFailsWith;
@@ -84,6 +86,7 @@ class KeyspaceIsolationTest {
   private StoreClient admin;
   private StoreClient secretWriter;
   private int writeCount;
+ private long snapshotRevision;
 
   @BeforeEach
   void startCluster() throws Exception {
@@ -105,8 +108,12 @@ class KeyspaceIsolationTest {
     writeRows(20);
     // An upgraded cluster is a precondition, which a new one meets shortly after its start.
     await().atMost(TIMEOUT).ignoreExceptions().until(() -> admin.createKeyspace(KEYSPACE) != null);
-    secretWriter.createKeyspace(SECRET + "/");
-    secretWriter.waitForKeyspace(SECRET + "/", TIMEOUT);
+    snapshotRevision = secretWriter.createKeyspace(SECRET + "/").revision();
+    // Each node must have the last checkpoint, so that all downloads take the same.
+ for (Endpoint endpoint : cluster.getEndpoints()) {
+   RpcConnection connection = connectToNode(endpoint);
+   await().atMost(TIMEOUT).until(() -> findErrorCode(connection, new ManifestRequest(snapshotRevision, 0, SCOPE)) == null);
+ }
   }
 
   @AfterEach
@@ -118,12 +125,7 @@ class KeyspaceIsolationTest {
 
   @Test
   void partialMirrorReceivesNothingOfOtherRows() throws IOException {
-    Mirror fullPeer =
-        addResource(
-            configureBuilder(Mirror.builder())
-                .tls(adminTls)
-                .peerListenAddress("127.0.0.1:0")
-                .connect());
+    Mirror fullPeer = startFullPeer();
     writeRows(5);
     Mirror mirror =
         addResource(
@@ -140,7 +142,7 @@ class KeyspaceIsolationTest {
     secretWriter.dropIndex(SECRET);
     secretWriter.deletePrefix(TEXT.toRawKey("z" + SECRET));
     admin.deletePrefix(TEXT.toRawKey("ap"));
-    cluster.stopNode(mirror.getStatistics().sourceNodeId());
+    cluster.stopNode(await().atMost(TIMEOUT).until(() -> mirror.getStatistics().sourceNodeId(), id -> id > 0));
     cluster.waitUntilReady();
     long revision = admin.put(TEXT, KEYSPACE + "last", "{}").revision();
 
@@ -159,16 +161,8 @@ class KeyspaceIsolationTest {
   @Test
   void requestsBeyondTheCertificateAreDenied() {
     long revision = writeRows(3);
-    RpcConnection connection =
-        RpcConnection.connect(
-                appEnvironment.getNetwork(),
-                appEnvironment.createEventLoop("raw-client"),
-                cluster.getEndpoints().get(cluster.waitUntilReady() - 1),
-                Hello.forClient(null, ""),
-                TIMEOUT.toNanos(),
-                RpcListener.NONE)
-            .join();
-    for (Scope scope : List.of(Scope.ALL, Scope.of("ap"), Scope.of(KEYSPACE, SECRET + "/"))) {
+    RpcConnection connection = connectToNode(cluster.getEndpoints().get(cluster.waitUntilReady() - 1));
+for (Scope scope : List.of(Scope.ALL, Scope.of("ap"), Scope.of(KEYSPACE, SECRET + "/"))) {
       for (Message request :
           List.of(
               new Subscribe(revision - 1, 0, Subscribe.Mode.WATCH, scope),
@@ -184,21 +178,13 @@ class KeyspaceIsolationTest {
         .isEqualTo(ErrorCode.KEYSPACE_NOT_FOUND);
     assertThat(((FetchReply) call(connection, new FetchRequest(1, SCOPE))).batches()).isNotEmpty();
 
-    await()
-        .atMost(TIMEOUT)
-        .until(
-            () -> findErrorCode(connection, new ManifestRequest(revision - 7, 0, SCOPE)) == null);
     SnapshotManifest manifest =
         SnapshotManifest.decode(
             ((ManifestReply) call(connection, new ManifestRequest(0, 0, SCOPE))).bytes());
     assertThat(findErrorCode(connection, new AttachmentRequest(manifest.revision(), 0)))
         .isEqualTo(ErrorCode.PERMISSION_DENIED);
-    // The rows before, between and after the keyspaces, both keyspaces, and both indexes.
-    for (int index = 0; index < 6; index++) {
-      ChunkRequest request = new ChunkRequest(manifest.revision(), index, 0, true, 0, false);
-      assertThat(findErrorCode(connection, request))
-          .isEqualTo(manifest.findChunkIndex(index) < 0 ? ErrorCode.PERMISSION_DENIED : null);
-    }
+    assertServesOnlyChunksOf(manifest, connection);
+ assertServesOnlyChunksOf(manifest, connectToFullPeer(manifest));
     assertFailsWith(ErrorCode.PERMISSION_DENIED, () -> createAppBuilder().connect());
     assertNoSecretReceived();
   }
@@ -211,10 +197,39 @@ class KeyspaceIsolationTest {
     assertFailsWith(ErrorCode.PERMISSION_DENIED, () -> mirror.createKeyspace("app/new/"));
     assertFailsWith(ErrorCode.PERMISSION_DENIED, () -> mirror.createKeyspace(SECRET + "/"));
     assertFailsWith(ErrorCode.PERMISSION_DENIED, () -> mirror.dropKeyspace(KEYSPACE));
-    assertThat(admin.listKeyspaces().value()).map(Keyspace::subscriberCount).containsExactly(0, 1);
+    await().atMost(TIMEOUT).untilAsserted(() -> assertThat(admin.listKeyspaces().value()).map(Keyspace::subscriberCount).containsExactly(0, 1));
   }
 
-  private void commitAfterConflict(Mirror mirror) {
+  /** The snapshot has rows between and after the keyspaces, and rows and an index in each. */
+private static void assertServesOnlyChunksOf(SnapshotManifest manifest, RpcConnection source) {
+  for (int index = 0; index < 6; index++) {
+    ChunkRequest request = new ChunkRequest(manifest.revision(), index, 0, true, 0, false);
+    assertThat(findErrorCode(source, request)).as("chunk %d", index).isEqualTo(manifest.findChunkIndex(index) < 0 ? ErrorCode.PERMISSION_DENIED : null);
+  }
+}
+
+private Mirror startFullPeer() {
+  return addResource(configureBuilder(Mirror.builder()).tls(adminTls).peerListenAddress("127.0.0.1:0").connect());
+}
+
+/** Starts a mirror that has every chunk, and asks the nodes for its address. */
+private RpcConnection connectToFullPeer(SnapshotManifest manifest) {
+  startFullPeer();
+  ChunkRequest request = new ChunkRequest(manifest.revision(), manifest.getSourceIndex(0), 0, true, 1, true);
+  Endpoint peer = cluster.getEndpoints().stream().map(node -> call(connectToNode(node), request))
+     .filter(ChunkRedirect.class::isInstance).map(reply -> ((ChunkRedirect) reply).peers().getFirst()).findAny().orElseThrow();
+  return connect(peer, new Hello(Hello.MIRROR_PROTOCOL_VERSION, Hello.Kind.MIRROR, manifest.clusterId(), 0, ""));
+}
+
+private RpcConnection connectToNode(Endpoint node) {
+  return connect(node, Hello.forClient(null, ""));
+}
+
+private RpcConnection connect(Endpoint endpoint, Hello hello) {
+  return RpcConnection.connect(appEnvironment.getNetwork(), appEnvironment.createEventLoop("raw-client"), endpoint, hello, TIMEOUT.toNanos(), RpcListener.NONE).join();
+}
+
+private void commitAfterConflict(Mirror mirror) {
     AtomicInteger attemptCount = new AtomicInteger();
     mirror.write(
         transaction -> {

@@ -1,5 +1,6 @@
 package io.revmirror.client.internal.api;
 
+import io.revmirror.client.RevmirrorException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -78,8 +79,8 @@ final class KeyspaceOperations {
         return mergeReplies(replies);
       }
       if (!tryDelayPoll(deadlineNanos)) {
-        throw new UnavailableException(
-            ErrorCode.NO_QUORUM, "no node that reaches a majority has listed the keyspaces");
+        throw Futures.joinFuture(components.context().<RevmirrorException>callOnLoop(
+            result -> result.complete(components.cluster().createNoQuorumFailure())));
       }
     }
   }
