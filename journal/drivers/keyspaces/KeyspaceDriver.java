@@ -1,5 +1,6 @@
 import io.revmirror.client.Mirror;
 import io.revmirror.client.MirrorBuilder;
+import io.revmirror.client.RevisionFloor;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.Table;
 import io.revmirror.client.View;
@@ -31,6 +32,7 @@ import java.util.concurrent.locks.LockSupport;
  * KeyspaceDriver ENDPOINT write COMMITS_PER_SECOND SECONDS ROWS_PER_COMMIT
  * KeyspaceDriver ENDPOINT mirror SECONDS [PREFIX...]
  * KeyspaceDriver ENDPOINT subscribe SECONDS COUNT all|each|PREFIX
+ * KeyspaceDriver ENDPOINT commit
  * </pre>
  */
 public final class KeyspaceDriver {
@@ -50,6 +52,8 @@ public final class KeyspaceDriver {
           Integer.parseInt(arguments[2]),
           Integer.parseInt(arguments[3]),
           arguments[4]);
+    } else if (arguments[1].equals("commit")) {
+      measureCommits(arguments[0]);
     } else {
       measureMirror(
           arguments[0],
@@ -154,6 +158,35 @@ public final class KeyspaceDriver {
       Thread.sleep(Duration.ofSeconds(seconds));
       System.out.printf("%d frames, %.1f MB%n", frameCount.sum(), byteCount.sum() / 1e6);
     }
+  }
+
+  /** Alternates commits of a full mirror with those of a partial one, in and outside its scope. */
+  private static void measureCommits(String endpoints) {
+    try (Mirror full = connectAsProcess(Mirror.builder().endpoints(endpoints));
+        Mirror partial = connectAsProcess(Mirror.builder().endpoints(endpoints).keyspaces("t00/"))) {
+      String[] names = {"full", "partial, inside", "partial, outside"};
+      Mirror[] mirrors = {full, partial, partial};
+      String[] keys = {"t00/full", "t00/partial", "other/partial"};
+      long[][] latencies = new long[names.length][2000];
+      for (int round = -1000; round < 2000; round++) {
+        for (int index = 0; index < names.length; index++) {
+          long startNanos = System.nanoTime();
+          mirrors[index].put(ROWS, keys[index], "{}");
+          mirrors[index].read(View::getRevision);
+          latencies[index][Math.max(0, round)] = System.nanoTime() - startNanos;
+        }
+      }
+      for (int index = 0; index < names.length; index++) {
+        Arrays.sort(latencies[index]);
+        System.out.printf(
+            "%s: p50 %.2f ms, p99 %.2f ms%n",
+            names[index], latencies[index][1000] / 1e6, latencies[index][1980] / 1e6);
+      }
+    }
+  }
+
+  private static Mirror connectAsProcess(MirrorBuilder builder) {
+    return builder.revisionFloor(new RevisionFloor()).connect();
   }
 
   private static double getCpuSeconds() {
