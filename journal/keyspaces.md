@@ -60,9 +60,18 @@ With 6,000 commits a second of one row each, and 250 streams whose receivers dis
 
 Slicing and encoding took 0.02 to 0.06 of those cores; most of the rest is one packet for each delivery. The digests of 50 keyspaces took 1 to 4% of the time of applying.
 
+A partial mirror's own commits, alternated with those of a full one on three nodes beside 500 other commits a second (`KeyspaceDriver ENDPOINTS commit`), two runs:
+
+| Mirror | p50, ms | p99, ms |
+|---|---|---|
+| Full | 2.25, 1.35 | 8.5, 7.1 |
+| Partial, a key inside its scope | 2.30, 1.33 | 9.9, 6.7 |
+| Partial, a key outside | 2.34, 1.33 | 10.0, 6.5 |
+
 ## What went wrong
 
 - The first running cluster never finished `keyspace create`. The model test fed the engine's catalog to the slicer, but a node uses that of `ReplicatedState`, which ignored prefix entries.
   Only a test through the command found it.
+- The first version summed a probe's digests on the core loop, where a client with 1,024 prefixes could repeat that. The client's loop now does it.
 - The profile showed the core loop summing the sizes of all chunks on each tick, 2% of a core at 20 million rows. `ChunkLayout` now keeps the sum.
 - The capture test found one name from outside the scope: a `UNIQUE_VIOLATION` names the wider unique index, as it does for any limited writer. It names no other row, and stays.

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * may close it.
  *
  * <p>Reading rows or indexes throws {@link ViewExpiredException} once the view has expired, and
- * {@link IllegalStateException} once it is closed. The revision, hashes, catalog and row count stay
- * readable. An index that is not in the catalog reads as empty.
+ * {@link IllegalStateException} once it is closed. The revision, hashes, digests, catalog and row
+ * count stay readable. An index that is not in the catalog reads as empty.
  */
 public interface EngineView extends RowReader, AutoCloseable {
   long getHistoryHash();

@@ -91,6 +91,15 @@ public final class Scope {
     return prefixes.length;
   }
 
+  /** Returns the total length of the prefixes. */
+  public int countBytes() {
+    int byteCount = 0;
+    for (byte[] prefix : prefixes) {
+      byteCount += prefix.length;
+    }
+    return byteCount;
+  }
+
   public byte[] getPrefix(int prefixIndex) {
     return prefixes[prefixIndex];
   }

@@ -139,7 +139,8 @@ final class ClientConnection {
       case PropagationRequest(long revision) ->
           store.getPropagation().confirmPropagation(revision, inFlight.beginRequest(requestId, 0));
       case MinRevisionReport report -> probes.recordReport(report);
-      case Probe probe -> answerProbe(probe, inFlight.beginRequest(requestId, 0));
+      case Probe probe ->
+          answerProbe(probe, inFlight.beginRequest(requestId, probe.scope().countBytes()));
       case DelayProbe _ -> answerDelayProbe(inFlight.beginRequest(requestId, 0));
       case KeyspacesRequest _ ->
           listKeyspaces(inFlight.beginRequest(requestId, AdminService.REQUEST_COST_BYTES));
@@ -287,8 +288,11 @@ final class ClientConnection {
     raft.getReadBarrier()
         .waitUntilCurrent(
             () -> {
-              Message reply = createProbeReply(probe.scope());
-              connection.getEventLoop().execute(() -> sendProbeReply(reply, receiver));
+              EngineView view = captureClosedView();
+              // The cost of a reply grows with the scope, so the core loop does not compute it.
+              connection
+                  .getEventLoop()
+                  .execute(() -> sendProbeReply(createProbeReply(view, probe.scope()), receiver));
             },
             receiver::accept);
   }
@@ -335,18 +339,23 @@ final class ClientConnection {
     connection.send(requestId, new FetchReply(findHistoryRefusal() == null ? batches : List.of()));
   }
 
-  private Message createProbeReply(Scope scope) {
-    try (EngineView view = raft.getEngine().openView()) {
-      OptionalLong digest = view.findDigest(scope);
-      if (digest.isEmpty()) {
-        return KeyspaceChecks.explainMissingDigest(scope, view.getTrackedKeyspaces());
-      }
-      long historyHash = view.getHistoryHash();
-      return new ProbeReply(
-          view.getRevision(),
-          scope.isAll() ? historyHash : HistoryHashMask.maskHash(historyHash),
-          digest.getAsLong());
+  /** Returns the published revision with its hashes and digests, but without its rows. */
+  private EngineView captureClosedView() {
+    EngineView view = raft.getEngine().openView();
+    view.close();
+    return view;
+  }
+
+  private static Message createProbeReply(EngineView view, Scope scope) {
+    OptionalLong digest = view.findDigest(scope);
+    if (digest.isEmpty()) {
+      return KeyspaceChecks.explainMissingDigest(scope, view.getTrackedKeyspaces());
     }
+    long historyHash = view.getHistoryHash();
+    return new ProbeReply(
+        view.getRevision(),
+        scope.isAll() ? historyHash : HistoryHashMask.maskHash(historyHash),
+        digest.getAsLong());
   }
 
   /** A fresh read may be waiting, so the batches that satisfy the probe go out with the reply. */
@@ -370,7 +379,7 @@ final class ClientConnection {
     Failure refusal = findHistoryRefusal();
     if (refusal == null
         && !subscribe.scope().isAll()
-        && createProbeReply(subscribe.scope()) instanceof Failure failure) {
+        && createProbeReply(captureClosedView(), subscribe.scope()) instanceof Failure failure) {
       refusal = failure; // This node could not confirm what it streams.
     }
     if (refusal == null) {

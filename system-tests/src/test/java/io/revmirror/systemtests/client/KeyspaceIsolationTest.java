@@ -1,7 +1,5 @@
 package io.revmirror.systemtests.client;
 
-import io.revmirror.protocol.Endpoint;
-import io.revmirror.protocol.snapshot.ChunkRedirect;
 import static io.revmirror.systemtests.client.ClientFixture.TEXT;
 import static io.revmirror.systemtests.client.ClientFixture.TIMEOUT;
 import static io.revmirror.systemtests.client.ClientFixture.assertFailsWith;
@@ -27,6 +25,7 @@ import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.Scope;
 import io.revmirror.engine.snapshot.ChunkDescriptor;
 import io.revmirror.engine.snapshot.SnapshotManifest;
+import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
@@ -38,6 +37,7 @@ import io.revmirror.protocol.security.Identity;
 import io.revmirror.protocol.security.Role;
 import io.revmirror.protocol.security.TlsConfig;
 import io.revmirror.protocol.snapshot.AttachmentRequest;
+import io.revmirror.protocol.snapshot.ChunkRedirect;
 import io.revmirror.protocol.snapshot.ChunkReply;
 import io.revmirror.protocol.snapshot.ChunkRequest;
 import io.revmirror.protocol.snapshot.ManifestReply;
@@ -86,7 +86,7 @@ class KeyspaceIsolationTest {
   private StoreClient admin;
   private StoreClient secretWriter;
   private int writeCount;
- private long snapshotRevision;
+  private long snapshotRevision;
 
   @BeforeEach
   void startCluster() throws Exception {
@@ -110,10 +110,15 @@ class KeyspaceIsolationTest {
     await().atMost(TIMEOUT).ignoreExceptions().until(() -> admin.createKeyspace(KEYSPACE) != null);
     snapshotRevision = secretWriter.createKeyspace(SECRET + "/").revision();
     // Each node must have the last checkpoint, so that all downloads take the same.
- for (Endpoint endpoint : cluster.getEndpoints()) {
-   RpcConnection connection = connectToNode(endpoint);
-   await().atMost(TIMEOUT).until(() -> findErrorCode(connection, new ManifestRequest(snapshotRevision, 0, SCOPE)) == null);
- }
+    for (Endpoint endpoint : cluster.getEndpoints()) {
+      RpcConnection connection = connectToNode(endpoint);
+      await()
+          .atMost(TIMEOUT)
+          .until(
+              () ->
+                  findErrorCode(connection, new ManifestRequest(snapshotRevision, 0, SCOPE))
+                      == null);
+    }
   }
 
   @AfterEach
@@ -142,7 +147,8 @@ class KeyspaceIsolationTest {
     secretWriter.dropIndex(SECRET);
     secretWriter.deletePrefix(TEXT.toRawKey("z" + SECRET));
     admin.deletePrefix(TEXT.toRawKey("ap"));
-    cluster.stopNode(await().atMost(TIMEOUT).until(() -> mirror.getStatistics().sourceNodeId(), id -> id > 0));
+    cluster.stopNode(
+        await().atMost(TIMEOUT).until(() -> mirror.getStatistics().sourceNodeId(), id -> id > 0));
     cluster.waitUntilReady();
     long revision = admin.put(TEXT, KEYSPACE + "last", "{}").revision();
 
@@ -161,8 +167,9 @@ class KeyspaceIsolationTest {
   @Test
   void requestsBeyondTheCertificateAreDenied() {
     long revision = writeRows(3);
-    RpcConnection connection = connectToNode(cluster.getEndpoints().get(cluster.waitUntilReady() - 1));
-for (Scope scope : List.of(Scope.ALL, Scope.of("ap"), Scope.of(KEYSPACE, SECRET + "/"))) {
+    RpcConnection connection =
+        connectToNode(cluster.getEndpoints().get(cluster.waitUntilReady() - 1));
+    for (Scope scope : List.of(Scope.ALL, Scope.of("ap"), Scope.of(KEYSPACE, SECRET + "/"))) {
       for (Message request :
           List.of(
               new Subscribe(revision - 1, 0, Subscribe.Mode.WATCH, scope),
@@ -184,7 +191,7 @@ for (Scope scope : List.of(Scope.ALL, Scope.of("ap"), Scope.of(KEYSPACE, SECRET 
     assertThat(findErrorCode(connection, new AttachmentRequest(manifest.revision(), 0)))
         .isEqualTo(ErrorCode.PERMISSION_DENIED);
     assertServesOnlyChunksOf(manifest, connection);
- assertServesOnlyChunksOf(manifest, connectToFullPeer(manifest));
+    assertServesOnlyChunksOf(manifest, connectToFullPeer(manifest));
     assertFailsWith(ErrorCode.PERMISSION_DENIED, () -> createAppBuilder().connect());
     assertNoSecretReceived();
   }
@@ -197,39 +204,66 @@ for (Scope scope : List.of(Scope.ALL, Scope.of("ap"), Scope.of(KEYSPACE, SECRET 
     assertFailsWith(ErrorCode.PERMISSION_DENIED, () -> mirror.createKeyspace("app/new/"));
     assertFailsWith(ErrorCode.PERMISSION_DENIED, () -> mirror.createKeyspace(SECRET + "/"));
     assertFailsWith(ErrorCode.PERMISSION_DENIED, () -> mirror.dropKeyspace(KEYSPACE));
-    await().atMost(TIMEOUT).untilAsserted(() -> assertThat(admin.listKeyspaces().value()).map(Keyspace::subscriberCount).containsExactly(0, 1));
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(admin.listKeyspaces().value())
+                    .map(Keyspace::subscriberCount)
+                    .containsExactly(0, 1));
   }
 
   /** The snapshot has rows between and after the keyspaces, and rows and an index in each. */
-private static void assertServesOnlyChunksOf(SnapshotManifest manifest, RpcConnection source) {
-  for (int index = 0; index < 6; index++) {
-    ChunkRequest request = new ChunkRequest(manifest.revision(), index, 0, true, 0, false);
-    assertThat(findErrorCode(source, request)).as("chunk %d", index).isEqualTo(manifest.findChunkIndex(index) < 0 ? ErrorCode.PERMISSION_DENIED : null);
+  private static void assertServesOnlyChunksOf(SnapshotManifest manifest, RpcConnection source) {
+    for (int index = 0; index < 6; index++) {
+      ChunkRequest request = new ChunkRequest(manifest.revision(), index, 0, true, 0, false);
+      assertThat(findErrorCode(source, request))
+          .as("chunk %d", index)
+          .isEqualTo(manifest.findChunkIndex(index) < 0 ? ErrorCode.PERMISSION_DENIED : null);
+    }
   }
-}
 
-private Mirror startFullPeer() {
-  return addResource(configureBuilder(Mirror.builder()).tls(adminTls).peerListenAddress("127.0.0.1:0").connect());
-}
+  private Mirror startFullPeer() {
+    return addResource(
+        configureBuilder(Mirror.builder())
+            .tls(adminTls)
+            .peerListenAddress("127.0.0.1:0")
+            .connect());
+  }
 
-/** Starts a mirror that has every chunk, and asks the nodes for its address. */
-private RpcConnection connectToFullPeer(SnapshotManifest manifest) {
-  startFullPeer();
-  ChunkRequest request = new ChunkRequest(manifest.revision(), manifest.getSourceIndex(0), 0, true, 1, true);
-  Endpoint peer = cluster.getEndpoints().stream().map(node -> call(connectToNode(node), request))
-     .filter(ChunkRedirect.class::isInstance).map(reply -> ((ChunkRedirect) reply).peers().getFirst()).findAny().orElseThrow();
-  return connect(peer, new Hello(Hello.MIRROR_PROTOCOL_VERSION, Hello.Kind.MIRROR, manifest.clusterId(), 0, ""));
-}
+  /** Starts a mirror that has every chunk, and asks the nodes for its address. */
+  private RpcConnection connectToFullPeer(SnapshotManifest manifest) {
+    startFullPeer();
+    ChunkRequest request =
+        new ChunkRequest(manifest.revision(), manifest.getSourceIndex(0), 0, true, 1, true);
+    Endpoint peer =
+        cluster.getEndpoints().stream()
+            .map(node -> call(connectToNode(node), request))
+            .filter(ChunkRedirect.class::isInstance)
+            .map(reply -> ((ChunkRedirect) reply).peers().getFirst())
+            .findAny()
+            .orElseThrow();
+    return connect(
+        peer,
+        new Hello(Hello.MIRROR_PROTOCOL_VERSION, Hello.Kind.MIRROR, manifest.clusterId(), 0, ""));
+  }
 
-private RpcConnection connectToNode(Endpoint node) {
-  return connect(node, Hello.forClient(null, ""));
-}
+  private RpcConnection connectToNode(Endpoint node) {
+    return connect(node, Hello.forClient(null, ""));
+  }
 
-private RpcConnection connect(Endpoint endpoint, Hello hello) {
-  return RpcConnection.connect(appEnvironment.getNetwork(), appEnvironment.createEventLoop("raw-client"), endpoint, hello, TIMEOUT.toNanos(), RpcListener.NONE).join();
-}
+  private RpcConnection connect(Endpoint endpoint, Hello hello) {
+    return RpcConnection.connect(
+            appEnvironment.getNetwork(),
+            appEnvironment.createEventLoop("raw-client"),
+            endpoint,
+            hello,
+            TIMEOUT.toNanos(),
+            RpcListener.NONE)
+        .join();
+  }
 
-private void commitAfterConflict(Mirror mirror) {
+  private void commitAfterConflict(Mirror mirror) {
     AtomicInteger attemptCount = new AtomicInteger();
     mirror.write(
         transaction -> {

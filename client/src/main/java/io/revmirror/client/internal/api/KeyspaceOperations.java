@@ -1,6 +1,5 @@
 package io.revmirror.client.internal.api;
 
-import io.revmirror.client.RevmirrorException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -8,6 +7,7 @@ import io.revmirror.client.CommitResult;
 import io.revmirror.client.Keyspace;
 import io.revmirror.client.ReadResult;
 import io.revmirror.client.RejectedException;
+import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.TransactionOptions;
 import io.revmirror.client.UnavailableException;
 import io.revmirror.client.internal.Futures;
@@ -79,8 +79,11 @@ final class KeyspaceOperations {
         return mergeReplies(replies);
       }
       if (!tryDelayPoll(deadlineNanos)) {
-        throw Futures.joinFuture(components.context().<RevmirrorException>callOnLoop(
-            result -> result.complete(components.cluster().createNoQuorumFailure())));
+        throw Futures.joinFuture(
+            components
+                .context()
+                .<RevmirrorException>callOnLoop(
+                    result -> result.complete(components.cluster().createNoQuorumFailure())));
       }
     }
   }
