@@ -5,6 +5,7 @@ import io.revmirror.bench.driver.revmirror.RevmirrorMirror;
 import io.revmirror.bench.system.Tasks;
 import io.revmirror.bench.worker.PhaseRecorder;
 import io.revmirror.bench.worker.Worker;
+import io.revmirror.bench.worker.WorkerRole;
 import io.revmirror.bench.worker.Workload;
 import io.revmirror.client.Snapshot;
 import io.revmirror.client.Table;
@@ -86,7 +87,8 @@ public record BulkTable(int capacity, int rowBytes, long firstWrite, long endWri
 
   @Override
   public List<Tasks.Task> createTasks(Worker worker, PhaseRecorder recorder) {
-    if (!(worker.getClient() instanceof RevmirrorMirror mirror)) {
+    if (worker.getSetup().role() == WorkerRole.PARTIAL_PROCESS
+        || !(worker.getClient() instanceof RevmirrorMirror mirror)) {
       return List.of();
     }
     return List.of(

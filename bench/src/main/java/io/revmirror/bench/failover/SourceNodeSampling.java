@@ -7,6 +7,7 @@ import io.revmirror.bench.worker.Phase;
 import io.revmirror.bench.worker.PhaseRecorder;
 import io.revmirror.bench.worker.Worker;
 import io.revmirror.bench.worker.WorkerResult;
+import io.revmirror.bench.worker.WorkerRole;
 import io.revmirror.bench.worker.Workload;
 import io.revmirror.client.Mirror;
 import java.util.List;
@@ -17,7 +18,8 @@ public record SourceNodeSampling() implements Workload {
 
   @Override
   public List<Tasks.Task> createTasks(Worker worker, PhaseRecorder recorder) {
-    if (worker.getClient() instanceof RevmirrorMirror mirror) {
+    if (worker.getSetup().role() != WorkerRole.PARTIAL_PROCESS
+        && worker.getClient() instanceof RevmirrorMirror mirror) {
       return List.of(() -> sampleSourceNodes(mirror.getClient(), recorder));
     }
     return List.of();
