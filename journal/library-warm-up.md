@@ -73,3 +73,24 @@ the inlining limit, the nodes' [AOT cache](aot-cache.md) and windows that are si
 | Yes | 1 | 6 | 167 | 5.6 | 812, 1,355, 1,774, 1,307, 570, 10, 6 |
 
 The warm-up raises C2 to 20 cores for a few seconds at the start of the load. The inlining limit was not timed alone on 32 cores.
+
+## A deploy
+
+The worst part of `bench deploy` was each new process's first second, in which its first transactions load classes and link call sites. So a mirror that is still loading
+after 0.5 s runs one round meanwhile. One run each on four contended cores, with nodes on the first compiler only:
+`bench deploy --mirrors 2 --groups 2 --interval-seconds 9 --rate 200 --records 100000 --read-rate 15000 --warm-up-seconds 12 --seconds 18`.
+
+| p99, ms | Control | Whole phase | Worst second after each restart |
+|---|---|---|---|
+| Without that round | 81 | 258 | 390, 371 |
+| With it | 48 | 78 | 137, 145 |
+
+## What it costs elsewhere
+
+| Case | Without | With |
+|---|---|---|
+| A program that connects to an empty store, puts a row and closes; four runs: whole time in ms | 1,169, 1,143, 873, 1,087 | 1,079, 1,077, 1,126, 1,391 |
+| Point read p50 in the runs on 32 cores, µs | 1.01 | 1.04, 0.91, 0.92 |
+| `ApplyBenchmark 500000 fleet:2:5:1,insert:312:1:1,lookup` and the inlining limit, µs | 1.37, 3.03, 3.26 | 1.40, 3.05, 3.40 |
+
+In the slowest of the short runs the load had taken over 0.5 s, and `close()` waited 175 ms for the round.

@@ -2,9 +2,12 @@ package io.revmirror.client.internal.api;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.revmirror.client.MirrorState;
 import io.revmirror.client.internal.ClientContext;
+import io.revmirror.client.internal.sync.MirrorSync;
 import io.revmirror.client.internal.sync.RetainedState;
 import io.revmirror.client.internal.warmup.LibraryWarmUp;
+import io.revmirror.client.internal.warmup.LibraryWarmUp.Goal;
 import io.revmirror.protocol.runtime.PeriodicThread;
 import java.lang.ref.Reference;
 import java.util.concurrent.CompletableFuture;
@@ -22,7 +25,10 @@ import org.slf4j.LoggerFactory;
 final class ClientSupervisor {
   private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
 
-  /** A program that only reads, or ends within this many checks of its first commit, gets none. */
+  /** A mirror that loads for this many checks has the time to link its commit path meanwhile. */
+  private static final int SLOW_LOAD_CHECKS = 2;
+
+  /** The full warm-up begins this many checks after the first commit. */
   private static final int WARM_UP_DELAY_CHECKS = 8;
 
   private static final int MIN_FREE_HEAP_BYTES = 2 << 20;
@@ -41,7 +47,8 @@ final class ClientSupervisor {
   /** The context of a restart that has not finished. */
   private @Nullable ClientContext successorContext;
 
-  private int warmUpCheckCount;
+  private int loadingCheckCount;
+  private int committingCheckCount;
   private volatile @Nullable LibraryWarmUp warmUp;
 
   ClientSupervisor(Supplier<ClientContext> contextFactory, @Nullable RetainedState mirrorState) {
@@ -111,12 +118,24 @@ final class ClientSupervisor {
   }
 
   private void startWarmUpIfDue() {
-    if (mirrorState != null
-        && warmUp == null
-        && LibraryWarmUp.isNeeded()
-        && components.transactions().getStatistics().commitCount() > 0
-        && ++warmUpCheckCount >= WARM_UP_DELAY_CHECKS) {
-      warmUp = LibraryWarmUp.tryStart();
+    MirrorSync sync = components.sync();
+    if (sync == null || !LibraryWarmUp.isNeeded(Goal.COMPILED)) {
+      return;
+    }
+    if (components.transactions().getStatistics().commitCount() > 0) {
+      if (++committingCheckCount >= WARM_UP_DELAY_CHECKS) {
+        startWarmUp(Goal.COMPILED);
+      }
+    } else if (sync.getStatistics().state() == MirrorState.STARTING
+        && ++loadingCheckCount >= SLOW_LOAD_CHECKS) {
+      startWarmUp(Goal.LINKED);
+    }
+  }
+
+  private void startWarmUp(Goal goal) {
+    LibraryWarmUp started = LibraryWarmUp.tryStart(goal);
+    if (started != null) {
+      warmUp = started;
     }
   }
 

@@ -19,7 +19,19 @@ import org.slf4j.LoggerFactory;
  * window, a large batch and a failover. See journal/library-warm-up.md.
  */
 public final class LibraryWarmUp implements AutoCloseable {
-  private static final int ROUND_COUNT = 90;
+  /** How far a warm-up goes. */
+  public enum Goal {
+    /** Classes are loaded and call sites linked, which otherwise delays the first commits. */
+    LINKED(1),
+    /** The optimizing compiler has reached the commit path. */
+    COMPILED(90);
+
+    private final int roundCount;
+
+    Goal(int roundCount) {
+      this.roundCount = roundCount;
+    }
+  }
 
   /** Each JVM takes a random pace, so that mirrors that start together do not compile together. */
   private static final long MAX_ROUND_INTERVAL_NANOS = MILLISECONDS.toNanos(300);
@@ -29,30 +41,32 @@ public final class LibraryWarmUp implements AutoCloseable {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(LibraryWarmUp.class);
 
-  /** Set while a warm-up runs, and for good once one has ended by itself. */
+  /** Set while a warm-up runs, and for good once one has failed. */
   private static final AtomicBoolean IS_CLAIMED = new AtomicBoolean(!isUseful());
 
-  /** Belongs to the warm-up that holds the claim. A later one continues a canceled one. */
-  private static int finishedRoundCount;
+  /** Only the warm-up that holds the claim writes it. Each continues the previous one. */
+  private static volatile int finishedRoundCount;
 
+  private final Goal goal;
   private final Thread thread;
   private volatile boolean isCanceled;
 
-  private LibraryWarmUp() {
+  private LibraryWarmUp(Goal goal) {
+    this.goal = goal;
     thread = Thread.ofPlatform().name("revmirror-warm-up").daemon().unstarted(this::runRounds);
   }
 
   /** Returns whether {@link #tryStart} would start a warm-up now. */
-  public static boolean isNeeded() {
-    return !IS_CLAIMED.get();
+  public static boolean isNeeded(Goal goal) {
+    return !IS_CLAIMED.get() && finishedRoundCount < goal.roundCount;
   }
 
   /** Returns null if another warm-up is running or has finished, or if it is disabled. */
-  public static @Nullable LibraryWarmUp tryStart() {
-    if (!IS_CLAIMED.compareAndSet(false, true)) {
+  public static @Nullable LibraryWarmUp tryStart(Goal goal) {
+    if (!isNeeded(goal) || !IS_CLAIMED.compareAndSet(false, true)) {
       return null;
     }
-    LibraryWarmUp warmUp = new LibraryWarmUp();
+    LibraryWarmUp warmUp = new LibraryWarmUp(goal);
     warmUp.thread.start();
     return warmUp;
   }
@@ -79,9 +93,11 @@ public final class LibraryWarmUp implements AutoCloseable {
   private void runRounds() {
     long intervalNanos = ThreadLocalRandom.current().nextLong(MAX_ROUND_INTERVAL_NANOS);
     try (WarmUpLoad load = WarmUpLoad.start()) {
-      while (finishedRoundCount < ROUND_COUNT && !isCanceled) {
-        load.runRound(finishedRoundCount++);
-        if (!isCanceled) {
+      while (finishedRoundCount < goal.roundCount && !isCanceled) {
+        int roundIndex = finishedRoundCount;
+        load.runRound(roundIndex);
+        finishedRoundCount = roundIndex + 1;
+        if (!isCanceled && goal == Goal.COMPILED) {
           LockSupport.parkNanos(intervalNanos);
         }
       }
@@ -90,6 +106,6 @@ public final class LibraryWarmUp implements AutoCloseable {
       LOGGER.debug("The warm-up has failed", e);
       return;
     }
-    IS_CLAIMED.set(finishedRoundCount == ROUND_COUNT);
+    IS_CLAIMED.set(false);
   }
 }
