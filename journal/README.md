@@ -105,6 +105,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [reload-storm](reload-storm.md): Followers refer loading mirrors to earlier ones, so that a fleet costs the store about one snapshot.
 - [snapshot-congestion-control](snapshot-congestion-control.md): Snapshots take the bandwidth that commits leave, judged by the delay of pings.
 - [keyspaces](keyspaces.md): A node derives a keyspace's stream from each batch and its snapshot from the checkpoint, and masks the history hash.
+- [partial-mirrors](partial-mirrors.md): One wrapper refuses every read outside the keyspaces; a new JVM and wake-ups, not the data, bound its start and CPU use.
 - [mirror-cache](mirror-cache.md): Keep periodic snapshots and a log of batches, so that the cache survives a crash.
 - [client-operations](client-operations.md): Keep both clock reads of a `read`, and request a direct scan's next page early.
 - [wide-fleet](wide-fleet.md): With 1,000 mirrors, only those that commit get short coalescing intervals, and stalls and barriers no longer multiply work.
