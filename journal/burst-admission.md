@@ -11,7 +11,7 @@ bin/revmirror bench failover --burst --mirrors 40 --records 500000 --read-rate 1
 
 ## The trace
 
-[`burst-counters.patch`](patches/burst-counters.patch) makes every process count its queues and the CPU time of its threads, and has the switches of the next table.
+[`burst-counters.patch`](patches/burst-counters.patch) (on ae25e1a7) makes every process count its queues and the CPU time of its threads, and has the switches of the next table.
 This is one run of 10a9ea1c on 32 cores, which failed 91,239; a second failed 81,929. Counts include direct writes and are thousands.
 
 | Second | Offered | Saved | Failed | In clients' queues | In flight | In lock queues | Attempt, ms | Of it the leader's queue | Cores of the mirrors' C2 | Cores of the five core loops |
@@ -57,7 +57,7 @@ A quarter of the window kept the goodput, cut the turn to a third, and nearly em
 | The leader's queue | Rejected on paper. In the second line above it was 6 to 37 ms of 110 to 165. |
 | Throughput, by trying other sizes | Rejected on paper. It varies by half between seconds, so the search would outlast the burst. |
 | The client's latency above its **minimum** | **Failed.** On six saturated cores every window fell to its floor, and 4,500 committed a second where full windows committed 8,000. Jitter counted as a queue. |
-| The client's latency above its **mean** without a queue | Chosen: `WindowLimit`. It needs no message, so it also works with nodes of 0.5.0. |
+| The client's latency above its **mean** without a queue | Chosen: `WindowLimit`. It needs no new message. |
 
 [The first window](client-window.md) had rejected such a rule, because its baseline either rises with the standing queue or lags a change of distance. Both happened, and `WindowLimitTest` has the cases:
 
@@ -65,9 +65,51 @@ A quarter of the window kept the goodput, cut the turn to a third, and nearly em
 - Measuring it afresh at the floor was rejected on paper: one client then takes the others' queue for distance, and all climb to the full window in turn.
 - So it also drifts up with a time constant of 30 s. A burst ends before that matters. In a lasting overload the limit returns to the leader's window, which is no worse than before.
 - A client without waiting calls never lowers its limit, so none of this acts below overload.
+- A client that is not busy gets no notice when a call waits for a hot key. Seven such calls could fill a floor of four and stop the client, so they do not count toward the limit.
 
 The limit starts at 32 and at most doubles in each latency. That removes cause 2, and the [known stall](bug-window-exceeds-timeout.md) of a client at eleven times its link's capacity.
 
 **Waiting calls stay in order.** Serving the newest first improves the median after a burst, but the oldest then fail, and so would the threads of a pool. A call is now refused only
 when it has waited for three quarters of its timeout, and predictions are used only after that has happened. The cost is that a lasting overload is refused on arrival after 7.5 s
 instead of 1.3, and that its admitted calls wait for 5 s instead of 2.5.
+
+**The leader's shares** were rounded down to a power of two. With eight mirrors and a direct writer that gave 128 each, and capped the store at 97,000 a second. They now have three significant bits.
+The unpaced share of a client rose from 20 to 25% of a core's nominal time, since each of eight mirrors needs 21% at 120,000 a second. Neither change was timed alone.
+
+## The limit by itself
+
+[`burst-budgets.patch`](patches/burst-budgets.patch) (on 08533764) changes the queueing budget between the bursts of one fleet; 1,000 ms turns the latency rule off. Four mirrors on six cores
+of a busy machine, without the AOT cache: `spike-budgets.sh --mirrors 4 --rate 3500 --records 500000 --read-rate 1000 --warm-up-seconds 40 --seconds 18`.
+
+| Burst | Budget, ms | Failed | Attempts | Worst second's p99, ms | p99 3 s after the burst |
+|---|---|---|---|---|---|
+| 1, cold | 8 | 2 | 1.38 | 4,844 | 2,926 |
+| 2 | 8 | 0 | 1.30 | 2,187 | 287 |
+| 3 | 1,000 | 0 | 1.38 | 5,461 | 2,301 |
+| 4 | 20 | 36 | 1.45 | 7,424 | 5,658 |
+| 5 | 8 | 0 | 1.29 | 2,238 | 25 |
+| 6 | 1,000 | 515 | 1.54 | failed | 7,835 |
+
+Four more bursts, with 20, 8, 1,000 and 20 ms, were overloaded from their first second and failed 11,000 to 46,000. The machine's load average was above 100 just afterward, so they compare nothing.
+
+## Result on 32 cores
+
+These runs also have the AOT cache and the [library's warm-up](library-warm-up.md), whose entry has four more without a failure. The burst is seconds 6 to 9.
+
+| Run | Host withheld, s | Failed | p99 of seconds 5 to 12, ms |
+|---|---|---|---|
+| The burst | 66 | 0 | 9, 229, 896, 1,442, 1,360, 658, 8, 8 |
+| The burst | 1,044 | 4,627 | Failures from the first second |
+| The burst, without the latency rule | 264 | 8,992 | Failures from the first second |
+| `fleet --mirrors 60 --warm-up-seconds 70 --seconds 40` | 12 | 3,011, against 31,631 at 10a9ea1c | 6 s and more until second 27, then falling to 32-47 in the last two |
+
+With 8 mirrors, 90,000, 120,000 and 300,000 offered a second gave about 84,000, 85,000 and 104,000 saved, direct writes included, so overload costs no goodput.
+
+## What remains
+
+- **The burst's own p99 is over a second.** Its split between the clients' queues and the locks was not recorded on 32 cores, and neither the floor nor the budget was tuned there.
+- **The saturated fleet misses its target.** The load generator takes 17 cores, and a turn 20 to 57 ms, where a hot key needs less than 20. Its warm-up left over 11,000 transactions in the lock queues,
+  which drained in 45 s. A full queue of 256 still refuses. [No order of locks helps](lock-order.md).
+- **That run changed its leader four times,** and the one at 10a9ea1c never. A guess: a cheaper leader with short queues is no longer 70% busy, so the slow-leader rule replaces it when it only lacks a processor.
+- A fleet that is overloaded from its start never sees its latency without a queue, and fills the leader's window as before.
+- None of this ran on separate machines.
