@@ -130,9 +130,10 @@ build_installation() {
 }
 
 # Creates the nodes' AOT cache in installation .build/$1, unless it exists or
-# REVMIRROR_SKIP_TRAINING is set. That takes longer than a build, so only measurements wait for it.
+# REVMIRROR_SKIP_TRAINING is set. That takes longer than a build, so only measurements wait for it,
+# and not on a machine so small that it would take minutes.
 ensure_aot_cache() {
-  if [[ -n ${REVMIRROR_SKIP_TRAINING:-} ]]; then return; fi
+  if [[ -n ${REVMIRROR_SKIP_TRAINING:-} ]] || (($(nproc) < 8)); then return; fi
   (
     flock 9
     if ! compgen -G "$BUILD_DIRECTORY/$1/lib/server-*.aot" >/dev/null; then

@@ -20,7 +20,7 @@ pipeline, and its compiled code is discarded at the first branch that it has not
 | Question | Choice | Reason |
 |---|---|---|
 | Which command? | `archive-classes` also trains. | Installation scripts already call it. |
-| When does a checkout train? | Before `bench` and `fault-test` | Training took 85 s on four contended cores, and a build 26 s on sixteen. Training in the background would disturb the command that caused the build. |
+| When does a checkout train? | Before `bench` and `fault-test`, on eight cores or more | Training took 85 s on four contended cores and over 3 minutes on starved ones, and a build 26 s on sixteen. Training in the background would disturb the command that caused the build. |
 | How do local nodes start? | Through the launcher script | They had a command line of their own, which lacked transparent huge pages. |
 | What records? | One of five nodes, with lower thresholds for the optimizing compiler | Only methods that reach it get a profile. The other four use the first compiler only, to leave it the processors. |
 

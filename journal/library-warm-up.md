@@ -22,13 +22,13 @@ Branches that the burst took for the first time discarded another 2.1 s of code.
 
 ## First try: a thorough warm-up made it worse
 
-A private mirror ran 20,000 transactions, bulk commits and failovers against a stub with a real engine and index. In two mirrors, the burst's compile time fell from 5.2 to 0.6 s.
+In b97ba317, a private mirror ran 20,000 transactions, bulk commits and failovers against a stub with a real engine and index. In two mirrors, the burst's compile time fell from 5.2 to 0.6 s.
 But it cost 22 s of processor time in each JVM. Forty of them saturated the machine, and the fleet collapsed before the burst had begun:
 73,000 to 156,000 failures in five runs, against 74,000 without it. **On a shared machine the total counts, not only when it is spent.**
 
 ## Less to compile
 
-The warm-up alone in a new JVM, one run each. C2 is the processor time of its threads.
+The warm-up alone in a new JVM (`WarmUpCost`, in the tests of `client`), one run each. C2 is the processor time of its threads.
 
 | Variant | C2, s | Whole process, s |
 |---|---|---|
