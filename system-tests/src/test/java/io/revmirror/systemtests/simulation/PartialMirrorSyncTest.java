@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.revmirror.client.Mirror;
 import io.revmirror.client.MirrorBuilder;
 import io.revmirror.client.MirrorState;
+import io.revmirror.client.Row;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.View;
 import io.revmirror.client.internal.Futures;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -146,6 +148,30 @@ class PartialMirrorSyncTest extends RecoveryFixture {
     }
 
     assertThat(mirror.getStatistics().reloadCount()).isZero();
+  }
+
+  @Test
+  void followsARecoveryWithItsCopyAndItsCache() throws IOException {
+    Mirror mirror = connectMirror(machine, List.of("a/"));
+    putRow("a/1", "before");
+    fleet.runInterval(2);
+
+    rebootOnly(List.of(1, 2));
+    recoverWithout(List.of(3));
+    fleet.runInterval(3);
+    putRow("a/2", "after");
+
+    Function<View, List<String>> reader =
+        view -> view.find(ROWS.selectPrefix("a/")).stream().map(Row::value).toList();
+    assertThat(runOnMirror(() -> mirror.readFresh(reader).value()))
+        .containsExactly("before", "after");
+    assertThat(mirror.getStatistics().reloadCount()).isZero();
+    fleet.runInterval(2);
+    machine.killProcess();
+    Mirror restarted = connectMirror(machine, List.of("a/"));
+    assertThat(runOnMirror(() -> restarted.read(reader).value()))
+        .containsExactly("before", "after");
+    assertThat(restarted.getStatistics().snapshotBytes()).isZero();
   }
 
   @Test
