@@ -21,6 +21,9 @@ a replica before the addition has committed, so a leader sends a pending replica
 A replica is still admitted by a membership entry. Its acknowledgements count for nothing, so Raft does not need that, but it keeps a
 node with an old disk from answering serializable etcd reads, with no second rule.
 
+Four faults were planted: an addition in one entry, a replica that ignores vote requests, a cold start that needs replicas, and entries for a pending replica. Scenarios caught the first three,
+and the random simulation only the first. The fourth has a scenario now. Seeds 0 to 499 and 1,000 to 10,999 of the simulation with replicas pass.
+
 The Spin models are unchanged. To their rules a replica is a removed node. The one-entry variant needs three voters and a fourth node, and `membership.pml` has three nodes.
 
 Replicas get sync notices, so they learn of a commit as early as a follower. They do not dial each other, and their links are pinged every 50 ms instead of 10.

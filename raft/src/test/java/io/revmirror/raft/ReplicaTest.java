@@ -168,6 +168,15 @@ class ReplicaTest {
   }
 
   @Test
+  void replicaReceivesNoEntryUntilItsAdditionHasCommitted() {
+    cluster.addEmptyNode().start();
+    cluster.getNetwork().dropPackets(packet -> packet.involves(2) || packet.involves(3));
+    cluster.getRaft(1).addReplica(4, "node-4");
+    cluster.runFor(300);
+    assertThat(cluster.getRaft(4).getLastPosition().index()).isZero();
+  }
+
+  @Test
   void removalOfAStoppedReplicaTakesOneEntry() {
     cluster.addReplica().crash();
     cluster.getRaft(1).removeMember(4);
