@@ -29,6 +29,12 @@ The Spin models are unchanged. To their rules a replica is a removed node. The o
 Replicas get sync notices, so they learn of a commit as early as a follower. They do not dial each other, and their links are pinged every 50 ms instead of 10.
 The leader's entry cache does not wait for one that is down.
 
+## `recover`
+
+The source of a recovery must win the first election, so it becomes a voter. That is worth it if only a replica still has some saved commits. An independent test
+found the other case: after a power loss that destroyed the leader, the replica had one more unconfirmed entry, and became a voter without need. That is now refused, with the advice to pass it as absent.
+Choosing a voter as the source and retiring the replica's longer log would spare that step. It was not built, because a repeated run refuses to continue while a retired log is more current than all others.
+
 ## Finding the nearest
 
 `DelayProbe` measures the time until a node could start a read. From a second region that is one crossing for the local replica, which asks the leader, and one for a

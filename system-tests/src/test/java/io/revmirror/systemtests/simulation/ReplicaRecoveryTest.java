@@ -2,6 +2,7 @@ package io.revmirror.systemtests.simulation;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.admin.NodeReport;
@@ -60,6 +61,29 @@ class ReplicaRecoveryTest extends RecoveryFixture {
     assertThat(recoverWithout(List.of(3, 4)).plan().hasIntactMajority()).isTrue();
 
     assertThat(listRoles()).containsExactlyInAnyOrder(NodeRole.LEADER, NodeRole.FOLLOWER);
+  }
+
+  @Test
+  void unconfirmedEntryDoesNotMakeTheReplicaAVoter() throws IOException {
+    waitForResult(admin.transferLeadership(3, TIMEOUT));
+    putValue(client, "second");
+    fleet.network.blockLinks(
+        List.of(fleet.getNodeMachine(3)),
+        List.of(fleet.getNodeMachine(1), fleet.getNodeMachine(2)),
+        SECONDS.toNanos(1));
+    var _ =
+        client.transactAsync(
+            transaction -> {
+              transaction.put(ROWS, "key", "unconfirmed");
+              return true;
+            });
+    fleet.scheduler.runForMillis(100);
+    rebootOnly(List.of(1, 2));
+
+    assertThatThrownBy(() -> recoverWithout(List.of(3)))
+        .hasMessageContaining("replica 4 has the most current log and would become a voter");
+    fleet.getNodeMachine(4).killProcess();
+    assertThat(recoverWithout(List.of(3, 4)).plan().hasIntactMajority()).isTrue();
   }
 
   private RecoveryPlan recoverFromNode3() {

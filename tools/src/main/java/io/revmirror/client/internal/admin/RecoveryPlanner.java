@@ -91,6 +91,7 @@ final class RecoveryPlanner {
   /** Throws if the plan would discard commits that were saved in another history. */
   RecoveryPlan createPlan() {
     requireSavedCommitsInSource();
+    requireNoNeedlessPromotion();
     long term = findMaximum(nodes, node -> node.topology().term()) + 2;
     List<RecoveryStatus> keptNodes = nodes.stream().filter(this::hasPrefixOfSource).toList();
     return new RecoveryPlan(
@@ -105,8 +106,27 @@ final class RecoveryPlanner {
         term,
         findMaximum(keptNodes, RecoveryStatus::committedRevision),
         source.log().revision(),
-        hasMajority(
-            node -> node.isIntact() && node.getLogClusterId().equals(source.getLogClusterId())));
+        hasIntactMajority());
+  }
+
+  private boolean hasIntactMajority() {
+    return hasMajority(
+        node -> node.isIntact() && node.getLogClusterId().equals(source.getLogClusterId()));
+  }
+
+  /** The source becomes a voter, which only a saved commit justifies for a replica. */
+  private void requireNoNeedlessPromotion() {
+    List<RecoveryStatus> others =
+        nodes.stream().filter(node -> !source.topology().isReplica(node.nodeId())).toList();
+    if (source.topology().isReplica(source.nodeId())
+        && hasIntactMajority()
+        && findMaximum(nodes, RecoveryStatus::committedRevision)
+            <= findMaximum(others, node -> node.log().revision())) {
+      throw Failures.fromCode(
+          ErrorCode.PRECONDITION_FAILED,
+          "replica %d has the most current log and would become a voter, but the voters have every saved commit; stop it, pass it as absent too, and afterward add it under a new id"
+              .formatted(source.nodeId()));
+    }
   }
 
   /** One slow clock cannot select a revision that was used, because the latest one counts. */
