@@ -32,3 +32,19 @@ Steps go through the scheduler as one more client. A sweep keeps a cursor in mem
 
 Reverting a range that includes expiries would put due grants back for half a second, so such rows are skipped. A job's rows that have since expired count as changed by another writer.
 Treating the expiry as a part of the job's change was considered and not built: the plan finds adjacent revocations only for keys that the selection itself deleted.
+
+## Measurements
+
+All on three cores that other programs also used, one run each.
+
+| Driver | Case | Result |
+|---|---|---|
+| `time-schemas-and-expiry` | 1 million due among 20 million rows, one node | Preview 97 s, index build 55 s, and the deletions 7.3 s more |
+| | 1 million due, three nodes; the leader is killed with 591,000 left | The last row is gone 17.6 s after the build, and the replicas agree. |
+| `bench bulk`, five nodes, one mirror, 300 transactions/s | `STEADY_EXPIRY`, three phases | `expiry_lag_p99_ms` of 301, 231 and 189 |
+| | `EXPIRY_WAVE` of a million rows in two indexes | 26,000 rows/s, so 38 s. The p99 was 76 ms, and 32 ms without a job. |
+
+The wave misses 30 s and twice the p99 there; five nodes and the mirror applied each delete on the same three cores. The first phase of both `bench` runs, with or without a job, had a p99 of seconds
+while the JVMs compiled.
+
+The preview first took 27 µs a row. `Instant.parse` ran twice for each, so `InstantFormat` now parses the usual UTC form itself; the run above took 4.8 µs a row, on a less busy machine.

@@ -40,3 +40,17 @@ The core loop builds the draft again if a row has changed meanwhile, for a rejec
 An index build reads the pending state in each step, and commits each step, because its entries must agree with concurrent writes. A check needs neither: once its entry is
 committed, every write must satisfy the schema, so a row that passes at any later revision stays valid. It therefore scans published views, and commits its cursor every 2 s.
 A check has an id, because a drop, an invalid write behind the cursor and the same schema again would otherwise look like one uninterrupted check.
+
+## Measurements
+
+`journal/drivers/time-schemas-and-expiry`, on three cores that other programs also used, one run each. The schema has a pattern, an enum and a `date-time`.
+
+| Rows | Nodes | `schema set` |
+|---|---|---|
+| 20 million | 1 | 48.5 s, or 2.4 µs a row with its scan |
+| 1 million | 3, and the leader is killed after about 3 s | 6.1 s |
+
+The check uses one thread, the leader's worker. More threads would shorten it, but take processors from commits; nobody waits for it but the operator.
+
+`bench fleet --mirrors 2 --records 200000 --rate 1500,... --schemas false,true` saturated those cores. Its last four phases had a p99 of 254 ms without schemas, 152 with, 60 without and 85 with,
+and the first four were still compiling. That compares nothing, so the effect on p99 and capacity needs a run on quiet cores.
