@@ -24,8 +24,8 @@ Steps go through the scheduler as one more client. A sweep keeps a cursor in mem
 
 ## Cases that are refused
 
-- **Several instants in one row.** MongoDB takes the earliest, which for `/members/expiresAt` deletes a whole group when one member expires. Taking the latest leaves entries
-  that are due at the head of the index. The write is rejected instead.
+- **Arrays.** MongoDB takes the earliest, which for `/members/expiresAt` deletes a whole group when one member expires. Taking the latest leaves entries
+  that are due at the head of the index. The write is rejected instead. The first version rejected only several instants, and so deleted a group with one temporary and one permanent member.
 - **Marking an existing index.** Its rows may have several instants, and a server that still declares the plain index at its start would have to unmark it or fail.
 
 ## Revert

@@ -16,6 +16,8 @@ Reading its code showed what it does not bound or decide exactly:
 | `multipleOf` converts integers to doubles. `maximum` under `"type": "integer"` truncates `1e30` to a long. `const` and `uniqueItems` distinguish `1` from `1.0` inside containers. | The parser gives each number one exact node, and `multipleOf` uses decimals. |
 | `uniqueItems` compares the member values of an object, and takes quadratic time on colliding hashes. | Replaced. |
 | `maxContains` below `minContains` rejects values that are no arrays. Counts are truncated to an int. | `contains` alone applies both, and larger counts are refused. |
+| `date-time` accepts trailing text, `duration` accepts `P`, and `email` refuses unlisted top-level domains. | These formats follow their RFC grammars instead. |
+| A `$dynamicRef` without an `$id` throws a `NullPointerException`, which stopped each leader in turn. The meta-schema skips a `$ref` target inside an annotation. | Documents get a base IRI, targets are checked too, and any exception is a refusal. |
 | Unknown keywords and formats are ignored, as the specification allows. | Refused: `requierd` is the same mistake as `expireAt`. |
 
 The budget counts nominal time, as `CostMeter` does. A wall-clock limit would let a row pass on one leader and fail on the next.

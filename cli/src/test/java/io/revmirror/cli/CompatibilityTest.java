@@ -169,6 +169,11 @@ class CompatibilityTest {
     if (readRecordedResult("indexes.json").findValue("entry_count") == null) {
       catalog.get("indexes").forEach(index -> ((ObjectNode) index).remove("entry_count"));
     }
+    if (readRecordedResult("indexes.json").findValue("expiring") == null) {
+      for (JsonNode index : catalog.get("indexes")) {
+        assertThat(((ObjectNode) index).remove("expiring").asBoolean()).isFalse();
+      }
+    }
     assertRecordedArray(catalog, "indexes.json", "indexes");
     assertRecordedArray(runForJson(cluster, "index query by_tag"), "by_tag.json", "rows");
     assertRecordedArray(runForJson(cluster, "index query by_year eu"), "by_year.json", "rows");

@@ -26,6 +26,15 @@ record FieldPath(int fieldIndex, IndexField.Json field, JsonPointer remaining) {
     return KeyProduct.sortDistinct(encodings);
   }
 
+  /** Returns whether the value at this path is an array, or the path continues in one. */
+  boolean selectsElements(JsonValue root) {
+    JsonValue value = root;
+    for (JsonPointer path = remaining; !path.matches(); path = path.tail()) {
+      value = value.getChild(path);
+    }
+    return value.isArray() || findTraversedArray(root) != null;
+  }
+
   /** Returns the outermost array whose every element this path continues in, or null. */
   @Nullable JsonValue findTraversedArray(JsonValue root) {
     JsonValue value = root;

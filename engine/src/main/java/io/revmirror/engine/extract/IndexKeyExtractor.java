@@ -112,12 +112,12 @@ public final class IndexKeyExtractor {
 
   private IndexKeyList extractKeys(ParsedRow row, IndexRules rules) {
     try {
-      List<List<byte[]>> valuesByField = readFields(row, rules);
-      if (spec.expiring() && valuesByField.getFirst().size() > 1) {
+      if (spec.expiring() && !paths.isEmpty() && paths.getFirst().selectsElements(row.getRoot())) {
         throw new InvalidValueException(
-            "it has " + valuesByField.getFirst().size() + " expiry times, expected at most 1");
+            paths.getFirst().field().pointer()
+                + " is in an array, but an expiring index deletes whole rows");
       }
-      return combineFields(row, valuesByField, rules);
+      return combineFields(row, readFields(row, rules), rules);
     } catch (InvalidValueException e) {
       throw createFailure(row, e);
     }

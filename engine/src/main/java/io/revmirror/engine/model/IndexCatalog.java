@@ -87,6 +87,12 @@ public record IndexCatalog(
     return new IndexCatalog(updated, Math.max(nextIndexId, definition.id() + 1), prefixes);
   }
 
+  /** Returns whether 0.5.0 would lose a part of this catalog by decoding and encoding it. */
+  public boolean exceedsFormatOf050() {
+    return !prefixes.entries().isEmpty()
+        || definitions.stream().anyMatch(definition -> definition.spec().expiring());
+  }
+
   public IndexCatalog withoutIndex(int indexId) {
     return new IndexCatalog(
         definitions.stream().filter(definition -> definition.id() != indexId).toList(),

@@ -41,7 +41,7 @@ public final class CompiledSchema {
     try {
       JsonNode tree = JsonTrees.parseTree(document.getBytes(UTF_8), new CostBudget(Long.MAX_VALUE));
       schema = SchemaCompiler.compileSchema(tree);
-    } catch (SchemaException | IllegalArgumentException e) {
+    } catch (RuntimeException e) { // No document may stop the node that compiles it.
       Throwable cause = e.getCause() instanceof SchemaException ? e.getCause() : e;
       throw new InvalidValueException(truncateMessage(String.valueOf(cause.getMessage())), e);
     }
@@ -96,7 +96,7 @@ public final class CompiledSchema {
           budget.getErrors().isEmpty() ? null : describeError(budget.getErrors().getFirst());
     } catch (FailFastAssertionException e) {
       violation = describeError(e.getError());
-    } catch (SchemaException | InvalidValueException e) {
+    } catch (RuntimeException e) { // A value that cannot be checked is invalid.
       violation = truncateMessage(String.valueOf(e.getMessage()));
     }
     return new Result(budget.getCostNanos(), violation);

@@ -78,7 +78,7 @@ final class LinearPattern implements RegularExpression {
         long repeatCount = Long.parseLong(maximum.isEmpty() ? matcher.group(1) : maximum);
         operandStart -= lastAtomCount;
         atomCount = operandStart + Math.max(1, repeatCount) * lastAtomCount;
-        output.append(token);
+        output.append(token.replaceAll("\\b0+(?=\\d)", "")); // RE2 takes {02} literally.
       } else if (token.equals("(?")) {
         throw new PatternSyntaxException("lookaround and inline flags are not supported");
       } else if (token.startsWith("(")) {

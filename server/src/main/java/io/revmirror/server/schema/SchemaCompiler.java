@@ -20,6 +20,8 @@ import com.networknt.schema.keyword.Keyword;
 import com.networknt.schema.keyword.KeywordValidator;
 import com.networknt.schema.keyword.RefValidator;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -54,6 +56,9 @@ final class SchemaCompiler {
       SchemaRegistry.withDialect(Dialects.getDraft202012())
           .getSchema(SchemaLocation.of(DialectId.DRAFT_2020_12));
 
+  /** For a document without an {@code $id}, in which the library fails on a dynamic reference. */
+  private static final SchemaLocation BASE_LOCATION = SchemaLocation.of("revmirror://schema/");
+
   private record Reference(JsonNode source, KeywordValidator validator) {}
 
   private final ArrayDeque<Reference> unresolvedReferences = new ArrayDeque<>();
@@ -68,18 +73,22 @@ final class SchemaCompiler {
       throw new SchemaException(
           "$schema is %s; omit it or use %s".formatted(dialectId, DialectId.DRAFT_2020_12));
     }
+    requireValidSchema(document, "");
+    SchemaCompiler compiler = new SchemaCompiler();
+    Schema schema = compiler.createRegistry().getSchema(BASE_LOCATION, document);
+    compiler.resolveReferences();
+    return schema;
+  }
+
+  private static void requireValidSchema(JsonNode schema, String pointer) {
     List<Error> errors =
         META_SCHEMA.validate(
-            document,
+            schema,
             (ExecutionContext context) ->
                 context.executionConfig(config -> config.locale(Locale.ENGLISH)));
     if (!errors.isEmpty()) {
-      throw new SchemaException(errors.getFirst().toString());
+      throw new SchemaException(pointer + errors.getFirst());
     }
-    SchemaCompiler compiler = new SchemaCompiler();
-    Schema schema = compiler.createRegistry().getSchema(document);
-    compiler.resolveReferences();
-    return schema;
   }
 
   private SchemaRegistry createRegistry() {
@@ -128,6 +137,7 @@ final class SchemaCompiler {
 
   private void resolveReferences() {
     ReferenceCycles cycles = new ReferenceCycles();
+    Set<JsonNode> targets = Collections.newSetFromMap(new IdentityHashMap<>());
     while (!unresolvedReferences.isEmpty()) {
       Reference reference = unresolvedReferences.remove();
       Schema target =
@@ -136,6 +146,11 @@ final class SchemaCompiler {
               : ((RefValidator) reference.validator()).getSchemaRef().getSchema();
       if (target == null) {
         throw new SchemaException(reference.validator().getSchemaLocation() + " names no schema");
+      }
+      // A target may be inside an annotation, which the check of the document has skipped.
+      if (targets.add(target.getSchemaNode())) {
+        requireValidSchema(
+            target.getSchemaNode(), target.getSchemaLocation().getFragment().toString());
       }
       if (reference.validator() instanceof RefValidator) {
         cycles.addReference(reference.source(), target.getSchemaNode());

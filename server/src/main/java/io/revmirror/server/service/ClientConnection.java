@@ -8,7 +8,9 @@ import io.revmirror.engine.model.Scope;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.admin.AdminRequest;
+import io.revmirror.protocol.admin.CheckpointRequest;
 import io.revmirror.protocol.admin.MirrorStatus;
 import io.revmirror.protocol.admin.RevocationRequest;
 import io.revmirror.protocol.cluster.ForwardedPayload;
@@ -163,6 +165,15 @@ final class ClientConnection {
                   "identity '"
                       + name
                       + "' belongs to the caller or to a member; use another admin certificate, or remove the member first"));
+      case CheckpointRequest(boolean compactsHistory)
+          when !compactsHistory
+              && !connection.getWireVersion().isAtLeast(WireVersion.V0_6_0)
+              && store.getCatalog().exceedsFormatOf050() ->
+          connection.send(
+              requestId,
+              new Failure(
+                  ErrorCode.PRECONDITION_FAILED,
+                  "a backup by 0.5.0 would omit the schemas, keyspaces and expiring indexes of this store; use revmirror 0.6.0"));
       case AdminRequest admin ->
           store
               .getAdmin()

@@ -19,6 +19,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ExpiryTest {
   private static final IndexSpec SPEC =
@@ -138,13 +140,13 @@ class ExpiryTest {
     assertThat(leader.getView().getRowCount()).isEqualTo(WAVE_ROW_COUNT);
   }
 
-  @Test
-  void rowWithSeveralTimesIsRejected() {
-    String value = "{'at':['2030-01-01T00:00:00Z','2031-01-01T00:00:00Z']}";
-
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"{'at':['2020-01-01T00:00:00Z',null]}", "[{'at':'2020-01-01T00:00:00Z'},{}]"})
+  void rowWhoseTimeIsInAnArrayIsRejected(String value) {
     assertThat(
             session.beginTransaction().putRow("a/1", value).expectFailure(ErrorCode.INVALID_VALUE))
-        .contains("2 expiry times");
+        .contains("/at is in an array");
   }
 
   @Test

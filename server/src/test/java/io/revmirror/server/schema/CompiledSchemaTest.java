@@ -27,6 +27,20 @@ class CompiledSchemaTest {
           {"format":"date-time"} | "2030-01-01 10:00" | #/format
           {"format":"date-time"} | "2030-02-30T10:00:00Z" | #/format
           {"format":"date-time"} | "2030-01-01T10:00:00.000000000Z" | valid
+          {"format":"date-time"} | "2030-01-01T00:00:00Zjunk" | #/format
+          {"format":"date-time"} | "2030-01-01T00:00:00Z\\n" | #/format
+          {"format":"date-time"} | "2030-01-01 00:00:00Z" | #/format
+          {"format":"date-time"} | "2030-01-01t00:00:00.123456789012-00:00" | valid
+          {"format":"time"} | "15:59:60-08:00" | valid
+          {"format":"time"} | "23:59:60+01:00" | #/format
+          {"format":"duration"} | "P1Y2M3DT4H" | valid
+          {"format":"duration"} | "PT" | #/format
+          {"format":"duration"} | "P1W1D" | #/format
+          {"format":"email"} | "ann.o'neil@corp.internal" | valid
+          {"format":"email"} | "ann@[IPv6:::1]" | valid
+          {"format":"email"} | "a..b@corp.example" | #/format
+          {"format":"email"} | "\\u00e9@corp.example" | #/format
+          {"type":"array","items":{"$dynamicRef":"#"}} | [[],1] | member /1 breaks rule #/type
           {"format":"uuid"} | "1" | #/format
           {"multipleOf":2} | 9007199254740993 | #/multipleOf
           {"multipleOf":0.01} | 19.99 | valid
@@ -91,6 +105,7 @@ class CompiledSchemaTest {
           ^\\\\p{Letter}[\\\\P{Letter}]$ | \\u00e91 | true
           ^\\\\cC$ | \\u0003 | true
           ^(?<name>a{2}){2,}?$ | aaaaaa | true
+          ^a{02,010}$ | aaaaaaaaaa | true
           b | abc | true
           """)
   void patternHasItsEcmaMeaning(String pattern, String text, boolean matches) {
@@ -115,6 +130,8 @@ class CompiledSchemaTest {
           {"properties":{"a":{"requierd":["a"]}}} | 'requierd' is not a keyword
           {"additionalItems":false} | 'additionalItems' is not a keyword
           {"minLength":4294967296} | limit 2147483647
+          {"$ref":"#/x-a","x-a":{"multipleOf":0}} | /x-a/multipleOf
+          {"$ref":"#/x-a","x-a":{"required":"a"}} | /x-a/required
           {"type":"strng"} | /type
           {"required":"a"} | /required
           {"format":"datetime"} | format "datetime" is not one of
