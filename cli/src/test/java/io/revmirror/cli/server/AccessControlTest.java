@@ -334,6 +334,10 @@ class AccessControlTest {
 
       assertDenied(() -> billing.put(SECRETS, "key", "changed"));
       assertDenied(() -> billing.delete(SECRETS, "key"));
+      assertDenied(() -> billing.write(txn -> txn.patch(SECRETS, "key", "{}")));
+      assertDenied(() -> billing.write(txn -> txn.addToSet(SECRETS, "key", "/a", 1)));
+      assertDenied(() -> billing.write(txn -> txn.removeFromSet(SECRETS, "key", "/a", 1)));
+      assertDenied(() -> billing.write(txn -> txn.requireValue(SECRETS, "key", "/a", 1)));
       assertDenied(
           () -> billing.write(txn -> ((RangeDeletions) txn).deleteAbsentKeys(KeyRange.ALL)));
       assertDenied(() -> billing.dropIndex("invoices"));
