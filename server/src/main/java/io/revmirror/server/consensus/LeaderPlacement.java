@@ -36,7 +36,10 @@ final class LeaderPlacement {
   private static final int IDLE_PING_INTERVAL_TICKS = 5;
   private static final int MAX_DISADVANTAGE_TICKS = 5 * DelayWindow.TICK_COUNT;
   private static final int BUSY_PERCENT = 33;
-  private static final int SATURATED_PERCENT = 70;
+
+  /** The utilization omits socket calls, which take up to a third of a saturated core loop. */
+  private static final int SATURATED_PERCENT = 50;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(LeaderPlacement.class);
 
   private final int nodeId;
