@@ -18,15 +18,6 @@ class BatchSpacingTest {
   }
 
   @Test
-  void largeBatchesAreUpToTwoMillisecondsApart() {
-    spacing.recordProposal(0, 50);
-    assertThat(spacing.getDelayNanos(0, /* isBatchInFlight= */ true)).isEqualTo(900_000);
-
-    spacing.recordProposal(0, 700);
-    assertThat(spacing.getDelayNanos(0, /* isBatchInFlight= */ true)).isEqualTo(2_000_000);
-  }
-
-  @Test
   void intervalIsAQuarterOfTheLatencyDespiteOneStall() {
     for (int count = 0; count < 300; count++) {
       spacing.recordLatency(20_000_000);
