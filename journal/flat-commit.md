@@ -48,7 +48,45 @@ In the first pair the host withheld 453 and 74 s, and in the others under 5 s. T
 So the outcomes explain about 10,000 of the 24,000 that 0.5.0 had lost; its 46,000 come from another series. The rest was not isolated.
 The candidates, such as its larger `LockTable` and the search for range deletions, are on paths that the later steps removed.
 
+### Each step
 
+`LeaderCostTable DIRECTORY 600 100000` on six cores of a busy machine, three rounds over all versions in turn. 16% of the transactions conflict. The host's load moves every figure by about a tenth,
+and the loop shares its core, so its caches are colder than on 32 cores.
+
+| Cumulative step | The leader's core loop, µs for each transaction | Both followers' |
+|---|---|---|
+| 10a9ea1c | 14.2, 17.3, 17.0 | 8.0, 10.1, 10.7 |
+| Spliced outcomes | 14.9, 16.0, 15.3 | 7.8, 9.4, 8.7 |
+| One window, flat changes, overlays on demand | 12.9, 12.4, 11.5 | 7.8, 7.6, 6.8 |
+| Locked hashes | 12.0, 12.3, 12.0 | 7.9, 8.2, 8.0 |
+| Bookmark | 10.4, 10.4, 11.2 | 6.8, 6.6, 7.3 |
+| Grouped hand-off | 10.0; a leader change ended two runs | 7.0 |
+| Cheaper retries, budget units | 9.6, 8.9; a leader change ended one run | 7.1, 6.4 |
+
+The locked hashes alone show no gain here, although their profile lost a tenth: retries still met their own locks, which the last step corrected. The gain of the grouped hand-off rests on one run.
+
+Those leader changes came from the rule for slow leaders. It spares a leader that is 70% busy, but counts no socket calls, whose share has grown. With a limit of 50%, one of six further runs had one,
+and another reached the driver's timeout on the contended cores. The other four took 8.4 to 9.3 µs.
+
+### Beyond 70,000: the target is missed
+
+`measure-fleet-capacity 80000,100000,120000`, on a later commit that also has the client's adaptive windows and its batched first attempts. The host withheld 3 to 83 s of each run. Every phase had failures, and no answer was wrong.
+
+| Batches are at least | 80,000 offered, from a cold start | 100,000 | 120,000 |
+|---|---|---|---|
+| 0.9 ms apart | 59,116, 69,977, 71,222 | 73,936, 81,919, 84,568 | 82,795, 86,213, 89,058 |
+| Up to 2 ms apart under load | 66,493, 66,341, 71,780 | 79,876, 87,502, 83,559 | 83,247, 80,737, 86,829 |
+
+The nodes had no AOT cache, except in the last run of the second row. We expected the wider spacing to save a tenth of each loop. It did not, and was removed (commit "Space batches further apart at a high commit rate").
+
+The peak is below that of 33f8fd15, though the two were not alternated, and this series begins in overload and never leaves it. Full windows hold about 1,900 transactions instead of about 1,000, so 17 to 27% conflict
+instead of 15%, and 4% below the capacity. A conflict costs the core loop a second request and about 8 µs of lock handling. At 80,000 offered, with 27% of conflicts, requests wait 14 ms for that loop, so it is again the bottleneck. No other loop exceeded 66%.
+
+What stands in the way, in the order in which we would try it:
+
+1. **Retry locks.** They were 45% of the pipeline's profile before the last step, in sorted sets, map entries and queues for each range. A first conflict on a key that has no queue could be answered without a lock.
+2. **Sends.** The loop copies and sends each batch once for each follower, which took a tenth of its profile with two followers.
+3. **The mirror's loop** applies all commits and also drives its own. By its slope, it would be about 75% busy at 120,000.
 
 ## What was kept, against the design
 
