@@ -21,6 +21,7 @@ import io.revmirror.protocol.admin.RecoveryStatus;
 import io.revmirror.protocol.read.DelayProbe;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.protocol.cluster.Member;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -156,6 +157,12 @@ final class RecoveryRun {
           : createWait("the nodes elect a leader");
     }
     RecoveryPlan plan = planner.createPlan();
+    Member sourceMember = planner.getSource().topology().findMember(plan.sourceId());
+    if (sourceMember != null && !sourceMember.voter()) {
+      reportProgress(
+          "node %d becomes a voter, because the new cluster starts from its log; add it to `members` in the configuration of every node"
+              .formatted(plan.sourceId()));
+    }
     if (isPreview) {
       return createReport(survey.getEndpoint(planner.getSource()), plan);
     }
