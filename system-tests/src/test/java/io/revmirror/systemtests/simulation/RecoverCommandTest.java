@@ -13,6 +13,7 @@ import io.revmirror.client.admin.RecoveryOptions;
 import io.revmirror.client.admin.RecoveryReport;
 import io.revmirror.client.internal.admin.DefaultAdminClient;
 import io.revmirror.engine.disk.SimulatedDisk;
+import io.revmirror.protocol.Success;
 import io.revmirror.protocol.admin.NodeStatus;
 import io.revmirror.protocol.admin.RecoverRequest;
 import io.revmirror.protocol.admin.RecoveryPlan;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -350,7 +352,19 @@ class RecoverCommandTest extends RecoveryFixture {
   void successorNeverStartsIfTheOldClusterResumesDuringTheRun() throws IOException {
     nodeIds.forEach(id -> fleet.getNodeMachine(id).killProcess());
     startNodes(List.of(1, 2));
-    killRunAfter(1, List.of(3, 4, 5));
+    AtomicBoolean hasLeft = new AtomicBoolean();
+    fleet
+        .getNodeMachine(2)
+        .getProcess()
+        .setSendInterceptor(
+            message -> {
+              hasLeft.compareAndSet(false, message instanceof Success);
+              return message;
+            });
+    // A kill may drop a request in flight, so it follows the reply of node 2.
+    Machine adminMachine = runUntilRequestsSent(1, List.of(3, 4, 5));
+    assertThat(fleet.scheduler.runUntil(hasLeft::get, TIMEOUT.toNanos())).isTrue();
+    adminMachine.killProcess();
     startNodes(List.of(3, 4, 5));
     putValue(connectClient(), "saved later");
 
@@ -547,11 +561,11 @@ class RecoverCommandTest extends RecoveryFixture {
   }
 
   private void killRunAfter(int sentRequestCount) {
-    killRunAfter(sentRequestCount, ABSENT_IDS);
+    runUntilRequestsSent(sentRequestCount, ABSENT_IDS).killProcess();
   }
 
-  /** Starts a run whose process ends once it has sent that many {@link RecoverRequest}s. */
-  private void killRunAfter(int sentRequestCount, List<Integer> absentIds) {
+  /** Starts a run, and returns its machine once it has sent that many {@link RecoverRequest}s. */
+  private Machine runUntilRequestsSent(int sentRequestCount, List<Integer> absentIds) {
     Machine machine = new Machine("admin", fleet.scheduler, fleet.network);
     AdminClient client = new DefaultAdminClient(fleet.getEndpoints(), machine.startProcess());
     AtomicInteger requestCount = new AtomicInteger();
@@ -567,7 +581,7 @@ class RecoverCommandTest extends RecoveryFixture {
             fleet.scheduler.runUntil(
                 () -> requestCount.get() >= sentRequestCount, TIMEOUT.toNanos()))
         .isTrue();
-    machine.killProcess();
+    return machine;
   }
 
   private void repeatUntilRecovered(List<Integer> absentIds, List<Integer> memberIds) {
