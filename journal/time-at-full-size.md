@@ -39,3 +39,8 @@ What this says:
 - **The burst's failures belong to one machine.** With cores of its own the fleet fails nothing, but its p99 still rises 50 times, and it begins to rise before the kill.
 - **A cold start is bound by the followers' links,** while the leader's is unused. A node whose newest checkpoint differs from the others' sends little.
 - A wrong guess: the leader's client loops were runnable but not running for half as long as they ran (0.49 against 0.88 cores at 25,000 a second), beside three idle cores. We had expected that only on a saturated machine.
+
+## After the flat commit, the new windows and the warm-ups
+
+The burst no longer fails on 32 cores, but its p99 there still reaches 1 to 2 s with every core busy. Only separate machines show whether that wait is the machine's or the hot keys',
+and whether the peak rate carries over to TLS, 60 mirrors and real links.
