@@ -44,3 +44,22 @@ What this says:
 
 The burst no longer fails on 32 cores, but its p99 there still reaches 1 to 2 s with every core busy. Only separate machines show whether that wait is the machine's or the hot keys',
 and whether the peak rate carries over to TLS, 60 mirrors and real links.
+
+**The run of 6dbc8b82 does not answer that, and compares nothing with the first.** Its VMs lost far more to steal: up to 4.6 cores on a node and 5.5 on a mirror machine, for whole phases.
+The median echo took 3.6 to 5.1 ms instead of 2.1 to 2.8. It does show the system on such hosts. No answer was wrong.
+
+| Phase | Took | Limit | Half; 90%; last | Where the time went | Why the last were last |
+|---|---|---|---|---|---|
+| Load | 114 s | 52 s | | Not analyzed | |
+| Start 60 cold mirrors | 145 s; on an idle store 244 s | 28 s | 81; 118; 145 s, and 157; 214; 244 s | Waiting. Mirror machines were 80% idle in the second start, and for 40 s the four followers together sent 54 MB/s. | Those followers had 2.5 to 4.6 cores of steal, and 2.5 to 4 idle. |
+| 6,000 txn/s | p50 14 ms, p99 916; 35 failed | 30 and 6,266 ms | | Network and wake-ups 7.6 ms | Of 661 ms: retry lock 343, network 164. On these round trips the hot keys saturate even without any cost. |
+| 25,000 txn/s | 23,700 committed, p50 21 ms; 26,700 failed, 761 reads refused | 14 and 481 ms | | Network 9.0 ms | Of 4,585 ms, 4,104 in the window. Four mirror machines had under one idle core. |
+| 50,000 txn/s | 45,600 committed, p50 86 ms; 81,217 failed, 640 reads refused | 8.5 and 58 ms | | Network 12 ms, leader's queue 3.1 | Of 6,488 ms, 6,155 in the window |
+| 75,000 txn/s | 59,000 committed, p50 880 ms; 1,424 reads refused | 7.9 and 66 ms | | Window 163 ms, network 11, leader's queue 3.0 | Of 7,880 ms, 7,146 in the window |
+| Burst to 24,000 txn/s, **without a kill** | No failure | | p99 by second: 123, then 198, 134, 286, 282 in the burst, then 138, 120 | Network 6.8 ms | Of 219 ms: network 93, retry lock 56, window 19 |
+
+- The driver killed no node in the burst: none reported itself as the leader when it asked, and we did not find out why. The slow-leader rule moved the leadership during the warm-up.
+- The first run's burst reached a p99 of 782 ms before its kill; this one stayed below 290 on worse machines.
+- The median wait in the leader's queue under overload fell from 22 ms to 3.
+- **What stands in the way now is not the leader.** It is the round trip under steal, which every turn on a hot key pays, and mirrors whose own machine is short of processor time.
+- **Snapshots yield to noise.** Their [rate](snapshot-congestion-control.md) falls when round trips rise. The likely cause of the slow starts is that steal raises them without any queue, even on an idle store. That was not confirmed.
