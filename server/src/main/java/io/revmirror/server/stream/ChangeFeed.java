@@ -244,14 +244,6 @@ public final class ChangeFeed implements History {
     return nanoClock.getAsLong();
   }
 
-  int getCommitterCount() {
-    int count = 0;
-    for (SubscriberGroup group : groups) {
-      count += group.getCommitterCount();
-    }
-    return count;
-  }
-
   int getSubscriptionCount() {
     int count = 0;
     for (SubscriberGroup group : groups) {

@@ -16,15 +16,11 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * <p>A delivery costs a packet and a thread wake-up in the mirror, whatever its size. So batches
  * coalesce for a short interval after each delivery to a subscriber, unless it waits for them. A
  * new batch wakes the loop only if some subscriber should get it now; a timer serves the others.
- *
- * <p>The interval grows with the number of subscribers. Every delay of a subscriber that commits
- * causes conflicts, so its interval counts only those that commit, and has a lower maximum.
  */
 final class SubscriberGroup {
   private static final long COALESCING_NANOS_PER_SUBSCRIBER = MICROSECONDS.toNanos(330);
   private static final long MIN_COALESCING_NANOS = MILLISECONDS.toNanos(2);
-  private static final long MAX_COMMITTER_COALESCING_NANOS = MILLISECONDS.toNanos(12);
-  private static final long MAX_READER_COALESCING_NANOS = MILLISECONDS.toNanos(50);
+  private static final long MAX_COALESCING_NANOS = MILLISECONDS.toNanos(12);
 
   /** Coalescing a batch this large saves little, and the next commit would wait behind it. */
   private static final int MIN_UNCOALESCED_BYTES = 32 << 10;
@@ -39,7 +35,6 @@ final class SubscriberGroup {
   private volatile long wakeUpRevision;
 
   private volatile long lastLargeRevision;
-  private volatile int committerCount;
   private boolean isTimerPending;
   private long timerRevision;
 
@@ -63,11 +58,6 @@ final class SubscriberGroup {
 
   int getSubscriptionCount() {
     return subscriptions.size();
-  }
-
-  /** Thread-safe. As of the last delivery. */
-  int getCommitterCount() {
-    return subscriptions.isEmpty() ? 0 : committerCount;
   }
 
   void addSubscription(Subscription subscription) {
@@ -108,37 +98,27 @@ final class SubscriberGroup {
 
   private void deliverBatches() {
     long feedRevision = feed.getRevision();
-    long nowNanos = feed.getNanoTime();
-    int count = 0;
+    long intervalNanos =
+        Math.clamp(
+            feed.getSubscriptionCount() * COALESCING_NANOS_PER_SUBSCRIBER,
+            MIN_COALESCING_NANOS,
+            MAX_COALESCING_NANOS);
     for (Subscription subscription : subscriptions) {
       subscription.resumeIfAwaited(lastLargeRevision);
-      count += subscription.isCommitting(nowNanos) ? 1 : 0;
     }
-    committerCount = count;
-    long committerNanos =
-        computeIntervalNanos(feed.getCommitterCount(), MAX_COMMITTER_COALESCING_NANOS);
-    long readerNanos =
-        computeIntervalNanos(feed.getSubscriptionCount(), MAX_READER_COALESCING_NANOS);
+    long cutoffNanos = feed.getNanoTime() - intervalNanos;
     boolean isCoalescing = false;
     long awaitedRevision = Long.MAX_VALUE;
     for (Subscription subscription : subscriptions) {
-      long intervalNanos = subscription.isCommitting(nowNanos) ? committerNanos : readerNanos;
-      isCoalescing |= !subscription.tryResumeIfIdleSince(nowNanos - intervalNanos);
+      isCoalescing |= !subscription.tryResumeIfIdleSince(cutoffNanos);
       awaitedRevision = Math.min(awaitedRevision, subscription.findDemandAfter(feedRevision));
     }
     if (!isTimerPending && (isCoalescing || feedRevision != timerRevision)) {
       isTimerPending = true;
       timerRevision = feedRevision;
-      long shortestNanos =
-          count > 0 ? committerNanos : Math.min(readerNanos, MAX_COMMITTER_COALESCING_NANOS);
-      loop.schedule(shortestNanos / 2, this::onTimer);
+      loop.schedule(intervalNanos / 2, this::onTimer);
     }
     setWakeUpRevision(isTimerPending ? awaitedRevision : feedRevision + 1);
-  }
-
-  private static long computeIntervalNanos(int subscriberCount, long maxNanos) {
-    return Math.clamp(
-        subscriberCount * COALESCING_NANOS_PER_SUBSCRIBER, MIN_COALESCING_NANOS, maxNanos);
   }
 
   private void onTimer() {

@@ -34,9 +34,6 @@ public final class Subscription {
   /** Below the time after which a mirror leaves a silent node. */
   private static final long MAX_BUDGET_DELAY_NANOS = MILLISECONDS.toNanos(100);
 
-  /** For how long after its last commit a subscriber counts as one that commits. */
-  private static final long COMMITTER_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
-
   private record PreparedBatches(List<ChangeBatch> batches, int chargedBytes) {}
 
   private final ChangeFeed feed;
@@ -55,8 +52,6 @@ public final class Subscription {
   private long revision;
   private long deliveryNanos;
   private volatile long ownRevision;
-  private long observedOwnRevision;
-  private long ownCommitNanos;
 
   // The highest and the second highest revision that the subscriber has demanded.
   private long awaitedRevision;
@@ -173,14 +168,6 @@ public final class Subscription {
         || findDemandAfter(sentRevision) <= feed.getRevision()) {
       resume();
     }
-  }
-
-  boolean isCommitting(long nowNanos) {
-    if (observedOwnRevision != ownRevision) {
-      observedOwnRevision = ownRevision;
-      ownCommitNanos = nowNanos;
-    }
-    return observedOwnRevision != 0 && nowNanos - ownCommitNanos < COMMITTER_TIMEOUT_NANOS;
   }
 
   /** Returns false if batches have to wait because of a delivery after {@code cutoffNanos}. */

@@ -2,17 +2,13 @@ package io.revmirror.server.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
-import io.revmirror.protocol.stream.StreamDemand;
 import io.revmirror.protocol.stream.Subscribe;
 import io.revmirror.server.stream.Subscription;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -65,31 +61,6 @@ class ChangeFeedTest extends StorageTestBase {
     connectionsByRevision.forEach(
         (revision, connection) ->
             assertThat(connection.getSentBatches()).isEqualTo(history.getBatches(revision, 40)));
-  }
-
-  @Test
-  void readersOfALargeFleetCoalesceLongerAndDoNotDelayASubscriberThatCommits() throws IOException {
-    TestNode node = startNode(2);
-    history.setTransactionIds(revision -> new TransactionId(revision == 3 ? 7 : 8, revision));
-    TestConnection committer = node.createConnection();
-    node.subscribe(committer, 2).addDemand(new StreamDemand(0, 7));
-    TestConnection reader = node.createConnection();
-    node.subscribe(reader, 2);
-    for (int count = 0; count < 200; count++) {
-      node.subscribe(node.createConnection(), 2);
-    }
-    Set<Integer> readerBatchCounts = new HashSet<>();
-
-    for (int revision = 3; revision <= 42; revision++) {
-      node.commitThrough(revision);
-      scheduler.runForMillis(MIN_DELIVERY_BOUND_MILLIS);
-      assertThat(committer.getSentBatches()).hasSize(revision - 2);
-      readerBatchCounts.add(reader.getSentBatches().size());
-    }
-
-    assertThat(readerBatchCounts).hasSizeBetween(3, 5);
-    scheduler.runForMillis(60);
-    assertThat(reader.getSentBatches()).isEqualTo(history.getBatches(2, 42));
   }
 
   @Test

@@ -12,7 +12,6 @@ import io.revmirror.raft.model.LogPosition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 
 /** A committed log in which the entry at each index from 2 on produces the equal revision. */
@@ -21,7 +20,6 @@ final class TestHistory {
 
   private final List<ChangeBatch> batches = new ArrayList<>();
   private final int valueBytes;
-  private LongFunction<TransactionId> idsByRevision = _ -> TransactionId.NONE;
 
   TestHistory(int valueBytes) {
     this.valueBytes = valueBytes;
@@ -29,11 +27,6 @@ final class TestHistory {
 
   static LogPosition getPosition(long index) {
     return new LogPosition(index, 1 + index / ENTRIES_PER_TERM);
-  }
-
-  /** Applies to the batches that no caller has requested yet. */
-  void setTransactionIds(LongFunction<TransactionId> idsByRevision) {
-    this.idsByRevision = idsByRevision;
   }
 
   ChangeBatch getBatch(long revision) {
@@ -78,7 +71,7 @@ final class TestHistory {
     byte[] value = new byte[valueBytes];
     new SplittableRandom(revision).nextBytes(value);
     return new ChangeBatchBuilder(revision - 1, getHistoryHash(revision - 1))
-        .beginCommit(idsByRevision.apply(revision))
+        .beginCommit(TransactionId.NONE)
         .putRow(Keys.fromString(keyPrefix + revision), value, revision, 1)
         .endCommit()
         .build();
