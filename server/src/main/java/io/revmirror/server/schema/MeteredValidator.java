@@ -19,6 +19,9 @@ final class MeteredValidator implements KeywordValidator {
   private static final int DYNAMIC_SCOPE_NANOS = 500;
   private static final Set<String> DEEP_KEYWORDS = Set.of("const", "enum", "uniqueItems");
 
+  /** These read all of their value in the schema. A failed {@code contains} serializes it. */
+  private static final Set<String> DEEP_SCHEMA_KEYWORDS = Set.of("contains", "dependentRequired");
+
   private final KeywordValidator delegate;
   private final String keyword;
   private final long fixedNanos;
@@ -34,7 +37,7 @@ final class MeteredValidator implements KeywordValidator {
     // An enum looks up scalars in a hash set, but containers may all collide there.
     boolean isScalarEnum =
         keyword.equals("enum") && keywordValue.valueStream().allMatch(JsonNode::isValueNode);
-    boolean readsWholeValue = (isDeep && !isScalarEnum) || keyword.equals("dependentRequired");
+    boolean readsWholeValue = (isDeep && !isScalarEnum) || DEEP_SCHEMA_KEYWORDS.contains(keyword);
     fixedNanos =
         KEYWORD_NANOS
             + (readsWholeValue

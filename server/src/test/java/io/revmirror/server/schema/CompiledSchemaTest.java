@@ -180,6 +180,16 @@ class CompiledSchemaTest {
   }
 
   @Test
+  void containsIsChargedForTheSubschemaThatItsErrorQuotes() {
+    String document =
+        "{\"items\":{\"not\":{\"contains\":{\"title\":\"" + "x".repeat(60_000) + "\"}}}}";
+
+    assertThat(findViolation(document, "[[],[]]")).isNull();
+    assertThat(findViolation(document, "[" + "[],".repeat(10_000) + "[]]"))
+        .contains("exceeds the limit of 200 ms");
+  }
+
+  @Test
   void largestValueFitsTheCostLimit() {
     String value =
         IntStream.range(0, 100_000)
