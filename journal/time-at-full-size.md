@@ -45,7 +45,7 @@ What this says:
 The burst no longer fails on 32 cores, but its p99 there still reaches 1 to 2 s with every core busy. Only separate machines show whether that wait is the machine's or the hot keys',
 and whether the peak rate carries over to TLS, 60 mirrors and real links.
 
-**The run of 6dbc8b82 does not answer that, and compares nothing with the first.** Its VMs lost far more to steal: up to 4.6 cores on a node and 5.5 on a mirror machine, for whole phases.
+**The run of 6dbc8b82 does not answer that, and its latencies cannot be compared with the first run's.** Its VMs lost far more to steal: up to 4.6 cores on a node and 5.5 on a mirror machine, for whole phases.
 The median echo took 3.6 to 5.1 ms instead of 2.1 to 2.8. It does show the system on such hosts. No answer was wrong.
 
 | Phase | Took | Limit | Half; 90%; last | Where the time went | Why the last were last |
