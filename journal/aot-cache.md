@@ -31,3 +31,18 @@ An upgrade in place would have kept the old version running. So the cache's name
 The JVM does reject a truncated cache, and one with other object headers.
 
 The cache can also hold the JVM's adapter code, which is generated for the training machine's processor. That is switched off, so that an image can run anywhere.
+
+## Result
+
+One pair at 3167bd66 on 32 quiet cores, with `REVMIRROR_SERVER_JAVA_OPTIONS=-XX:AOTMode=off` for the second row:
+`bench failover --mirrors 8 --read-rate 1000 --records 200000 --rate 12000 --warm-up-seconds 22 --seconds 9`.
+
+| After the leader is killed, ms | Commits resume | Slowest transaction | p99 of that second | p99 before |
+|---|---|---|---|---|
+| With the cache | 56 | 148 | 85 | 10.6 |
+| Without | 82 | 236 | 149 | 5.9 |
+
+That second is still 8 times the others, against a target of 3. `AOTCompileEagerly` gained nothing in [one burst](library-warm-up.md#result), so it is not set.
+
+**The cache may cost 3 to 4% of the peak.** Two stores of one node each took a saturating load in turns of 2 s, on four shared cores. Over the last seven turns, the node's threads took
+27.2 µs a commit with the cache and 26.3 without. One pair with five nodes on 32 cores committed 54,000 and 66,000 a second, but its host withheld 214 s, so it compares nothing.
