@@ -114,7 +114,8 @@ final class Simulation {
     operator.verifyReplicas();
     waitUntil("every replica has been read", () -> workload.isIdle() && operator.isIdle());
     scheduler.runFor(IDLE_DURATION_NANOS);
-    workload.requireServingMirrors();
+    workload.startServingChecks();
+    waitUntil("every mirror has served a read", workload::isIdle);
     workload.startExpiryCheck(cluster.findEarliestClockMillis() - 1000);
     workload.startOutcomeCollection();
     waitUntil("every outcome is known", workload::isIdle);

@@ -2,6 +2,7 @@ package io.revmirror.systemtests.simulation.workload;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.revmirror.client.Client;
 import io.revmirror.client.Mirror;
@@ -158,13 +159,20 @@ public final class Workload {
   }
 
   /** Requires every mirror to serve a default read, in which no index is still building. */
-  public void requireServingMirrors() {
+  public void startServingChecks() {
+    // A read may wait for the other mirror's revision, so it needs an application thread.
     for (Application application : applications.values()) {
-      assertThat(application.mirror.read(View::listIndexes).value())
-          .noneMatch(index -> index.state() == IndexState.BUILDING);
-      assertThat(application.partialMirror.read(View::getRevision).revision()).isPositive();
-      assertThat(application.partialMirror.getStatistics().digestMismatchCount()).isZero();
+      application.startOperation(
+          () ->
+              assertThatCode(() -> requireServingMirrors(application)).doesNotThrowAnyException());
     }
+  }
+
+  private static void requireServingMirrors(Application application) {
+    assertThat(application.mirror.read(View::listIndexes).value())
+        .noneMatch(index -> index.state() == IndexState.BUILDING);
+    assertThat(application.partialMirror.read(View::getRevision).revision()).isPositive();
+    assertThat(application.partialMirror.getStatistics().digestMismatchCount()).isZero();
   }
 
   /** Requires that no row remains whose expiry time is before {@code timeMillis}. */
