@@ -38,7 +38,7 @@ The saturated `fleet --mirrors 60` is the same case without a burst: its seconds
 
 ## Options
 
-One run each, in one sandbox, without the AOT cache. The hosts withheld 10 to 61 s.
+One run each, on one VM, without the AOT cache. The hosts withheld 10 to 61 s.
 
 | Variant | Failed | Attempts | Attempt in the backlog, ms | Turn, ms | Longest lock queues |
 |---|---|---|---|---|---|

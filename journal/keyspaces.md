@@ -24,7 +24,7 @@ the digest check stay one path, and the protocol gains a scope field in four req
 
 ## Measurements
 
-One node with 20 million rows in 50 keyspaces, each with an index (`drivers/load-keyspaces DIR PORT 400000`), and `drivers/keyspaces/KeyspaceDriver.java`.
+One node with 20 million rows in 50 keyspaces, each with an index (`drivers/load-keyspaces DIR PORT 400000`), and `KeyspaceDriver`.
 The node and the mirror shared three cores of a machine with a load average of 40 to 80 on 32 cores. CPU times are therefore usable, and wall times are upper bounds.
 
 | Operation | Result |

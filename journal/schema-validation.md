@@ -22,7 +22,7 @@ Reading its code showed what it does not bound or decide exactly:
 
 The budget counts nominal time, as `CostMeter` does. A wall-clock limit would let a row pass on one leader and fail on the next.
 
-The 2020-12 files of the public test suite were not at hand. `journal/drivers/java/SchemaSuite.java` ran its draft 7 files (release 2.0.0, with the optional ones): 426 tests agreed, 135 had a refused
+The 2020-12 files of the public test suite were not at hand. `SchemaSuite` ran its draft 7 files (release 2.0.0, with the optional ones): 426 tests agreed, 135 had a refused
 schema (draft 7 syntax, remote references, unsupported formats), and 5 differed where 2020-12 differs (siblings of `$ref`, content keywords). The `maxContains` defect was found
 by running it on random schemas, with the answers of Python's `jsonschema`.
 

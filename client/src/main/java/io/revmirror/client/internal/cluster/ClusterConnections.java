@@ -345,7 +345,7 @@ public final class ClusterConnections {
               : ErrorCode.NO_QUORUM,
           clusterId == null
               ? selector.describeAmbiguity(answers)
-              : "the reachable endpoints are in clusters %s, not %s; the endpoints are wrong, or the store was replaced and this client must be restarted"
+              : "the reachable endpoints are in clusters %s, not %s; a recovery is running, the endpoints are wrong, or the store was replaced and this client must be restarted"
                   .formatted(reportedIds, clusterId));
     }
     List<String> clauses = new ArrayList<>();

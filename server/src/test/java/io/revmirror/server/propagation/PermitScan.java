@@ -3,7 +3,12 @@ package io.revmirror.server.propagation;
 import io.revmirror.protocol.propagation.MinRevisionReport;
 import io.revmirror.protocol.runtime.Cancellable;
 import io.revmirror.protocol.runtime.EventLoop;
-import java.util.*;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
 
 /**
  * Times the core loop's work for one barrier whose reports arrive singly, in random order. Compile
@@ -19,18 +24,22 @@ public class PermitScan {
     Deque<Runnable> tasks = new ArrayDeque<>();
     EventLoop loop =
         new EventLoop() {
+          @Override
           public void execute(Runnable task) {
             tasks.add(task);
           }
 
+          @Override
           public Cancellable schedule(long delayNanos, Runnable task) {
             return () -> {};
           }
 
+          @Override
           public boolean isInEventLoop() {
             return true;
           }
 
+          @Override
           public void close() {}
         };
     Runnable drain =

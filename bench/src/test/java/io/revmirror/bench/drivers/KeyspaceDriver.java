@@ -1,3 +1,5 @@
+package io.revmirror.bench.drivers;
+
 import io.revmirror.client.Mirror;
 import io.revmirror.client.MirrorBuilder;
 import io.revmirror.client.RevisionFloor;
@@ -71,17 +73,19 @@ public final class KeyspaceDriver {
         LockSupport.parkNanos(startNanos + index * 1_000_000_000 / rate - System.nanoTime());
         permits.acquireUninterruptibly();
         long seed = random.nextLong();
-        client
-            .transactAsync(
-                transaction -> {
-                  SplittableRandom rows = new SplittableRandom(seed);
-                  for (int count = 0; count < rowsPerCommit; count++) {
-                    String key = "t%02d/%09d".formatted(rows.nextInt(50), rows.nextInt(400_000));
-                    transaction.put(ROWS, key, createValue(key, rows));
-                  }
-                  return null;
-                })
-            .whenComplete((_, _) -> permits.release());
+        var _ =
+            client
+                .transactAsync(
+                    transaction -> {
+                      SplittableRandom rows = new SplittableRandom(seed);
+                      for (int count = 0; count < rowsPerCommit; count++) {
+                        String key =
+                            "t%02d/%09d".formatted(rows.nextInt(50), rows.nextInt(400_000));
+                        transaction.put(ROWS, key, createValue(key, rows));
+                      }
+                      return null;
+                    })
+                .whenComplete((_, _) -> permits.release());
       }
       permits.acquireUninterruptibly(MAX_PENDING_COMMITS);
       System.out.printf("wrote for %.1f s%n", (System.nanoTime() - startNanos) / 1e9);
@@ -163,7 +167,8 @@ public final class KeyspaceDriver {
   /** Alternates commits of a full mirror with those of a partial one, in and outside its scope. */
   private static void measureCommits(String endpoints) {
     try (Mirror full = connectAsProcess(Mirror.builder().endpoints(endpoints));
-        Mirror partial = connectAsProcess(Mirror.builder().endpoints(endpoints).keyspaces("t00/"))) {
+        Mirror partial =
+            connectAsProcess(Mirror.builder().endpoints(endpoints).keyspaces("t00/"))) {
       String[] names = {"full", "partial, inside", "partial, outside"};
       Mirror[] mirrors = {full, partial, partial};
       String[] keys = {"t00/full", "t00/partial", "other/partial"};
