@@ -160,6 +160,7 @@ the performance targets, which are [under Measurements](#measurements).
 ## Measurements
 
 - [time-at-full-size](time-at-full-size.md): Each phase of the main job on separate machines, beside its limit. Slow transactions wait for retry locks and windows, not for hardware.
+- [speed-against-0.5.0](speed-against-0.5.0.md): The burst fails no transaction, and the peak rate is 1.7 times that of 0.5.0.
 - [targets](targets.md): Judge each release against twelve targets for one job, and publish the misses.
 - [benchmark-method](benchmark-method.md): Run direct writers in their own process, cap the hottest key, and check answers against a model after each phase.
 - [benchmark-harness](benchmark-harness.md): One harness measures both versions with default JVM options, and reports its own CPU time.
