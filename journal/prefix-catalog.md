@@ -15,6 +15,7 @@ is free. The entries are that definition's cursor, which 0.5.0 stores without pa
 **Limits.**
 
 - Code of 0.5.0 that encodes a manifest again, which is its `backup` and a mirror's cache, drops the entries. Nodes therefore refuse it the checkpoint for a backup while there are any. Nodes of 0.5.0 would drop them too, so changes are refused until the cluster is upgraded.
+- The `restore` of 0.5.0 dropped them too, without a message, and at first only an upgrade step said so. A snapshot file with entries now has version 2 in its header, which 0.5.0 refuses.
 - With 256 compound indexes and an entry, a manifest has 513 definitions, and a mirror of 0.5.0 refuses it.
 
 **Prepared writes** are computed on a client loop under the catalog of a published view. Comparing two catalogs for each commit would cost time in proportion to their size,

@@ -26,6 +26,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class SnapshotFile implements Closeable {
   static final int MAGIC = 0x52564D53; // "RVMS"
   static final int FORMAT_VERSION = 1;
+
+  /** The same layout. 0.5.0 refuses it, instead of restoring rows without their schemas. */
+  static final int FORMAT_VERSION_WITH_EXTENDED_CATALOG = 2;
+
   static final int HEADER_BYTES = 8;
   static final int MAX_TRAILER_BYTES = 128 << 20;
 
@@ -42,9 +46,8 @@ public final class SnapshotFile implements Closeable {
       throw new MalformedDataException("the snapshot file header is missing");
     }
     int version = readInt(Integer.BYTES);
-    if (version != FORMAT_VERSION) {
-      throw new MalformedDataException(
-          "format version is " + version + ", expected " + FORMAT_VERSION);
+    if (version != FORMAT_VERSION && version != FORMAT_VERSION_WITH_EXTENDED_CATALOG) {
+      throw new MalformedDataException("format version is " + version + ", expected 1 or 2");
     }
     int trailerBytes = readInt(trailerEnd);
     if (trailerBytes < 0 || trailerBytes > Math.min(MAX_TRAILER_BYTES, trailerEnd - HEADER_BYTES)) {

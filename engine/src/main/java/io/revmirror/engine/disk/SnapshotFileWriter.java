@@ -172,12 +172,11 @@ public final class SnapshotFileWriter implements Closeable {
               .formatted(path, trailer.getSize(), SnapshotFile.MAX_TRAILER_BYTES));
     }
     file.write(size, trailer.writeInt(trailer.getSize()).toByteArray());
-    file.write(
-        0,
-        new ByteWriter()
-            .writeInt(SnapshotFile.MAGIC)
-            .writeInt(SnapshotFile.FORMAT_VERSION)
-            .toByteArray());
+    int version =
+        manifest.catalog().exceedsFormatOf050()
+            ? SnapshotFile.FORMAT_VERSION_WITH_EXTENDED_CATALOG
+            : SnapshotFile.FORMAT_VERSION;
+    file.write(0, new ByteWriter().writeInt(SnapshotFile.MAGIC).writeInt(version).toByteArray());
     file.sync();
     disk.rename(temporaryPath, path);
     disk.syncDirectory(requireNonNull(path.getParent()));
