@@ -8,13 +8,16 @@ import java.util.List;
  * key take effect in the order given. Calls block while the store applies backpressure. A writer is
  * used by one thread at a time.
  *
- * <p>A failure is thrown by a later call and by every call after it. Writes from {@link
- * #getSavedCount()} on may or may not have been saved; repeat them to resume the job. That is safe
- * at once, also after a crash: a commit that arrives late never overwrites a later change. It may
- * still write keys that nobody has changed since. To prevent that, {@linkplain Client#resolveCommit
- * resolve} each of {@link #getUnresolvedTransactionIds()}.
+ * <p>A failure is thrown by a later call and by every call after it. Some writes after {@link
+ * #getSavedCount()} may have been saved too; repeat all from there on to resume the job. That is
+ * safe at once, also after a crash: a commit that arrives late never overwrites a later change. It
+ * may still write keys that nobody has changed since. To prevent that, {@linkplain
+ * Client#resolveCommit resolve} each of {@link #getUnresolvedTransactionIds()}.
  */
 public abstract class BulkWriter implements AutoCloseable {
+  /** The writes with zero-based indexes from {@code start} up to, but excluding, {@code end}. */
+  public record WriteRange(long start, long end) {}
+
   /** Only the library extends this class. */
   protected BulkWriter() {}
 
@@ -38,6 +41,14 @@ public abstract class BulkWriter implements AutoCloseable {
    * rejected a write, this is its zero-based index.
    */
   public abstract long getSavedCount();
+
+  /**
+   * Returns all writes that are known to be saved, as ascending ranges with gaps between them. A
+   * retry lets later commits overtake one, so a failed writer can have several. It has saved no
+   * other write, unless it has {@linkplain #getUnresolvedTransactionIds() unresolved commits}.
+   * After an {@link Error}, it first waits for the commits in flight.
+   */
+  public abstract List<WriteRange> getSavedRanges();
 
   /**
    * Returns the commits of a failed writer whose outcomes are unknown. All others are final. After

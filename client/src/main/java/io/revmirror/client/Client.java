@@ -291,7 +291,17 @@ public interface Client extends AutoCloseable {
   }
 
   /** Like {@link #openBulkWriter()}, with {@code options} for each commit. */
-  BulkWriter openBulkWriter(TransactionOptions options);
+  default BulkWriter openBulkWriter(TransactionOptions options) {
+    return openBulkWriter(options, _ -> {});
+  }
+
+  /**
+   * Like {@link #openBulkWriter(TransactionOptions)}, for a job that holds a lock. {@code guards}
+   * runs once, during this call, and each commit is saved only if all that it requires is true at
+   * that commit's revision. Otherwise the writer fails with {@code GUARD_FAILED}, and {@link
+   * BulkWriter#getSavedRanges} lists the saved writes.
+   */
+  BulkWriter openBulkWriter(TransactionOptions options, Consumer<RowGuards> guards);
 
   /** Returns the counters of this client's transactions. */
   CommitStatistics getCommitStatistics();

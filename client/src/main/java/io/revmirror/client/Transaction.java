@@ -3,7 +3,6 @@ package io.revmirror.client;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.TransactionId;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt of a transaction. Gets, queries and counts include its earlier writes. The commit is
@@ -19,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * or a {@code List} or {@code Map} of those. It is compared as JSON: the order of members and the
  * notation of numbers do not matter.
  */
-public interface Transaction extends View {
+public interface Transaction extends View, RowGuards {
 
   /** Writes {@code value} at a raw key. */
   void put(byte[] key, byte[] value);
@@ -94,38 +93,6 @@ public interface Transaction extends View {
   /** Removes every element that equals {@code element} from the array at {@code pointer}. */
   default void removeFromSet(Table<?> table, String key, String pointer, Object element) {
     removeFromSet(table.toRawKey(key), pointer, element);
-  }
-
-  /**
-   * Rejects the commit unless the row at a raw key exists before it, and has {@code expected} at
-   * the JSON Pointer {@code pointer}. A missing member equals null.
-   */
-  void requireValue(byte[] key, String pointer, @Nullable Object expected);
-
-  /**
-   * Rejects the commit unless the row exists before it, with {@code expected} at {@code pointer}.
-   */
-  default void requireValue(Table<?> table, String key, String pointer, @Nullable Object expected) {
-    requireValue(table.toRawKey(key), pointer, expected);
-  }
-
-  /**
-   * Rejects the commit unless the row at a raw key has {@code modRevision} before it. An absent row
-   * has 0, so a {@code modRevision} of 0 equals {@link #requireAbsent(byte[])}.
-   */
-  void requireModRevision(byte[] key, long modRevision);
-
-  /** Rejects the commit unless the row has {@code modRevision} before it. An absent row has 0. */
-  default void requireModRevision(Table<?> table, String key, long modRevision) {
-    requireModRevision(table.toRawKey(key), modRevision);
-  }
-
-  /** Rejects the commit unless a raw key is absent before it. */
-  void requireAbsent(byte[] key);
-
-  /** Rejects the commit unless {@code key} is absent before it. */
-  default void requireAbsent(Table<?> table, String key) {
-    requireAbsent(table.toRawKey(key));
   }
 
   /** Rejects the commit if {@code indexQuery} would match more than {@code maxCount} after it. */

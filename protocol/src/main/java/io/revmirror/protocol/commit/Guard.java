@@ -26,8 +26,13 @@ public sealed interface Guard {
 
   void writeTo(ByteWriter writer);
 
+  /** A guard on a single row. */
+  sealed interface OnRow extends Guard {
+    byte[] key();
+  }
+
   /** The row exists and was last written at {@code modRevision}. */
-  record ModRevisionEquals(byte[] key, long modRevision) implements Guard {
+  record ModRevisionEquals(byte[] key, long modRevision) implements OnRow {
     private static final int TAG = 0;
 
     @Override
@@ -37,7 +42,7 @@ public sealed interface Guard {
   }
 
   /** The row does not exist. */
-  record KeyAbsent(byte[] key) implements Guard {
+  record KeyAbsent(byte[] key) implements OnRow {
     private static final int TAG = 1;
 
     @Override
@@ -47,7 +52,7 @@ public sealed interface Guard {
   }
 
   /** The row exists, and has the JSON value {@code expected} at a pointer. From V0_6_0 on. */
-  record ValueEquals(byte[] key, String pointer, byte[] expected) implements Guard {
+  record ValueEquals(byte[] key, String pointer, byte[] expected) implements OnRow {
     private static final int TAG = 4;
 
     @Override

@@ -5,11 +5,14 @@ import static io.revmirror.systemtests.client.ClientFixture.TEXT;
 import static io.revmirror.systemtests.client.ClientFixture.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.revmirror.client.BulkWriter;
 import io.revmirror.client.Row;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.Table;
+import io.revmirror.client.TransactionOptions;
 import io.revmirror.engine.model.FieldType;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
@@ -28,6 +31,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -36,6 +40,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class BulkWriterTest {
+  private static final Table<String> LOCKS = Table.ofStrings("locks/");
+
   private static ClientFixture fixture;
   private static StoreClient client;
 
@@ -176,6 +182,70 @@ class BulkWriterTest {
     }
     assertThat(client.read(view -> view.count(DEVICES.selectAll().atMost("1234"))).value())
         .isEqualTo(1234);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void jobSurvivesRenewalsOfItsLockAndStopsAtATakeover(ClientKind kind) {
+    Table<String> table = Table.ofStrings("guarded/" + kind + "/");
+    String lock = kind.name();
+    client.put(LOCKS, lock, "{\"owner\":\"first\",\"renewal\":0}");
+    CompletableFuture<Long> takeoverRevision;
+    List<String> expectedKeys;
+    try (BulkWriter writer =
+        fixture
+            .connectClient(kind)
+            .openBulkWriter(
+                TransactionOptions.DEFAULT,
+                guards -> guards.requireValue(LOCKS, lock, "/owner", "first"))) {
+      client.put(LOCKS, lock, "{\"owner\":\"first\",\"renewal\":1}");
+      putRows(writer, table, 0, 1000);
+      writer.flush();
+      takeoverRevision =
+          CompletableFuture.supplyAsync(
+              () -> client.put(LOCKS, lock, "{\"owner\":\"second\"}").revision(),
+              Thread::startVirtualThread);
+
+      assertFailsWith(ErrorCode.GUARD_FAILED, () -> putRows(writer, table, 1000, 1_000_000));
+
+      assertThat(writer.getSavedCount()).isGreaterThanOrEqualTo(1000);
+      assertThat(writer.getUnresolvedTransactionIds()).isEmpty();
+      expectedKeys =
+          writer.getSavedRanges().stream()
+              .flatMapToLong(range -> LongStream.range(range.start(), range.end()))
+              .mapToObj("%07d"::formatted)
+              .toList();
+    }
+    List<Row<String>> rows = client.read(view -> view.find(table.selectAll())).value();
+    assertThat(rows.stream().map(Row::key).toList()).isEqualTo(expectedKeys);
+    assertThat(rows).allMatch(row -> row.modRevision() < takeoverRevision.join());
+  }
+
+  /** An etcd lock and an expiring row are both lost by a deletion. */
+  @Test
+  void jobSavesNothingAfterItsLockIsDeleted() {
+    Table<String> table = Table.ofStrings("unlocked/");
+    long lockRevision = client.put(LOCKS, "deleted", "").revision();
+    try (BulkWriter writer =
+        client.openBulkWriter(
+            TransactionOptions.DEFAULT,
+            guards -> guards.requireModRevision(LOCKS, "deleted", lockRevision))) {
+      putRows(writer, table, 0, 10);
+      writer.flush();
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> writer.delete(LOCKS, "deleted"))
+          .withMessageContaining("locks/deleted");
+      client.write(transaction -> transaction.delete(LOCKS, "deleted"));
+      putRows(writer, table, 10, 20);
+
+      assertThatThrownBy(writer::flush).hasMessageContainingAll("locks/deleted", "is absent");
+      assertThat(writer.getSavedRanges()).containsExactly(new BulkWriter.WriteRange(0, 10));
+    }
+    assertThat(client.read(view -> view.count(table.selectAll())).value()).isEqualTo(10);
+  }
+
+  private static void putRows(BulkWriter writer, Table<String> table, int start, int end) {
+    IntStream.range(start, end).forEach(index -> writer.put(table, "%07d".formatted(index), "v"));
   }
 
   private static String createUser(String email, int paddingBytes) {

@@ -8,6 +8,7 @@ import io.revmirror.client.CommitStatistics;
 import io.revmirror.client.DeletionResult;
 import io.revmirror.client.Keyspace;
 import io.revmirror.client.ReadResult;
+import io.revmirror.client.RowGuards;
 import io.revmirror.client.Snapshot;
 import io.revmirror.client.Transaction;
 import io.revmirror.client.TransactionOptions;
@@ -221,9 +222,14 @@ abstract class AbstractClient implements Client {
   }
 
   @Override
-  public final BulkWriter openBulkWriter(TransactionOptions options) {
+  public final BulkWriter openBulkWriter(TransactionOptions options, Consumer<RowGuards> guards) {
     return new DefaultBulkWriter(
-        this, this::startJobTransaction, createBackoff(), createUniqueIndexCoverage(), options);
+        this,
+        this::startJobTransaction,
+        createBackoff(),
+        createUniqueIndexCoverage(),
+        options,
+        new JobGuards(guards));
   }
 
   @Override

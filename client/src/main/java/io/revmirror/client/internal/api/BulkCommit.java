@@ -1,10 +1,12 @@
 package io.revmirror.client.internal.api;
 
+import io.revmirror.client.BulkWriter;
 import io.revmirror.client.CommitResult;
 import io.revmirror.client.ConflictException;
 import io.revmirror.client.RejectedException;
 import io.revmirror.client.TransactionOptions;
 import io.revmirror.client.internal.Futures;
+import io.revmirror.protocol.ErrorCode;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -42,8 +44,10 @@ final class BulkCommit {
   private final JobTransactions transactions;
   private final OverloadBackoff backoff;
   private final TransactionOptions options;
+  private final JobGuards guards;
   private final AtomicLong jobRevision;
   private final BooleanSupplier isAbandoned;
+  private final long firstWriteIndex;
   private final List<RowWrite> writes = new ArrayList<>();
   private long byteCount;
 
@@ -62,8 +66,12 @@ final class BulkCommit {
       JobTransactions transactions,
       OverloadBackoff backoff,
       TransactionOptions options,
+      JobGuards guards,
       AtomicLong jobRevision,
-      BooleanSupplier isAbandoned) {
+      BooleanSupplier isAbandoned,
+      long firstWriteIndex) {
+    this.guards = guards;
+    this.firstWriteIndex = firstWriteIndex;
     this.transactions = transactions;
     this.backoff = backoff;
     this.options = options;
@@ -112,8 +120,8 @@ final class BulkCommit {
     return byteCount;
   }
 
-  synchronized int getSavedCount() {
-    return savedCount;
+  synchronized BulkWriter.WriteRange getSavedRange() {
+    return new BulkWriter.WriteRange(firstWriteIndex, firstWriteIndex + savedCount);
   }
 
   private void setCurrentStep(CompletableFuture<?> step) {
@@ -156,8 +164,7 @@ final class BulkCommit {
   private void onStepFailed(Throwable cause) {
     if (retries.allowsRetry(cause) && !isAbandoned.getAsBoolean()) {
       setCurrentStep(retries.startDelay());
-    } else if (unsavedParts.getFirst().size() > 1
-        && (cause instanceof RejectedException || cause instanceof ConflictException)) {
+    } else if (unsavedParts.getFirst().size() > 1 && dependsOnWrites(cause)) {
       List<RowWrite> part = unsavedParts.removeFirst();
       int middle = part.size() / 2;
       unsavedParts.addFirst(part.subList(middle, part.size()));
@@ -167,6 +174,12 @@ final class BulkCommit {
     } else {
       failure = cause;
     }
+  }
+
+  private static boolean dependsOnWrites(Throwable cause) {
+    return cause instanceof RejectedException rejection
+        ? rejection.getCode() != ErrorCode.GUARD_FAILED
+        : cause instanceof ConflictException;
   }
 
   private void startNextPart() {
@@ -188,6 +201,7 @@ final class BulkCommit {
       throw new ConflictException(
           part.size() + " writes did not commit in " + MAX_ATTEMPTS_BEFORE_SPLIT + " attempts");
     }
+    guards.addTo(transaction);
     for (RowWrite write : part) {
       if (write.value() == null) {
         transaction.delete(write.key());

@@ -10,6 +10,7 @@ import io.revmirror.engine.Engine;
 import io.revmirror.engine.model.TransactionId;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -34,11 +35,13 @@ final class DefaultBulkWriter extends BulkWriter {
   private final OverloadBackoff backoff;
   private final UniqueIndexCoverage uniqueIndexes;
   private final TransactionOptions options;
+  private final JobGuards guards;
   private final Deque<BulkCommit> commitsInFlight = new ArrayDeque<>();
   private final Set<ByteBuffer> keysInFlight = new HashSet<>();
   private final AtomicLong revision = new AtomicLong();
   private final JobIndexes indexes;
   private BulkCommit openCommit;
+  private long writeCount;
   private long savedCount;
   private @Nullable Throwable failure;
   private boolean isClosed;
@@ -51,7 +54,9 @@ final class DefaultBulkWriter extends BulkWriter {
       JobTransactions transactions,
       OverloadBackoff backoff,
       UniqueIndexCoverage uniqueIndexes,
-      TransactionOptions options) {
+      TransactionOptions options,
+      JobGuards guards) {
+    this.guards = guards;
     this.indexes = new JobIndexes(client);
     this.transactions = transactions;
     this.backoff = backoff;
@@ -103,6 +108,19 @@ final class DefaultBulkWriter extends BulkWriter {
   }
 
   @Override
+  public List<WriteRange> getSavedRanges() {
+    List<WriteRange> ranges = new ArrayList<>();
+    appendRange(ranges, new WriteRange(0, savedCount));
+    if (failure != null) {
+      for (BulkCommit commit : commitsInFlight) {
+        var _ = commit.waitForFailure();
+        appendRange(ranges, commit.getSavedRange());
+      }
+    }
+    return List.copyOf(ranges);
+  }
+
+  @Override
   public List<TransactionId> getUnresolvedTransactionIds() {
     return failure == null
         ? List.of()
@@ -117,14 +135,25 @@ final class DefaultBulkWriter extends BulkWriter {
     isClosed = true;
   }
 
+  /** Merges {@code range} with the last of {@code ranges} if they overlap or are adjacent. */
+  private static void appendRange(List<WriteRange> ranges, WriteRange range) {
+    if (!ranges.isEmpty() && ranges.getLast().end() >= range.start()) {
+      ranges.add(new WriteRange(ranges.removeLast().start(), range.end()));
+    } else if (range.start() < range.end()) {
+      ranges.add(range);
+    }
+  }
+
   private void addWrite(byte[] key, byte @Nullable [] value) {
     requireUsable();
+    guards.requireUnguardedKey(key);
     try {
       // Pipelined commits can be reordered by a retry, so no two of them may share a key.
       while (keysInFlight.contains(ByteBuffer.wrap(key))) {
         waitForOldestCommit();
       }
       openCommit.addWrite(key, value);
+      writeCount++;
       if (openCommit.getByteCount() >= TARGET_COMMIT_BYTES) {
         sendOpenCommit();
       }
@@ -135,7 +164,8 @@ final class DefaultBulkWriter extends BulkWriter {
   }
 
   private BulkCommit createCommit() {
-    return new BulkCommit(transactions, backoff, options, revision, () -> isAbandoned);
+    return new BulkCommit(
+        transactions, backoff, options, guards, revision, () -> isAbandoned, writeCount);
   }
 
   private void sendOpenCommit() {
@@ -160,7 +190,7 @@ final class DefaultBulkWriter extends BulkWriter {
   private void waitForOldestCommit() {
     BulkCommit commit = commitsInFlight.getFirst();
     Throwable commitFailure = commit.waitForFailure();
-    savedCount += commit.getSavedCount();
+    savedCount = commit.getSavedRange().end();
     if (commitFailure != null) {
       throw Futures.rethrowFailure(commitFailure);
     }

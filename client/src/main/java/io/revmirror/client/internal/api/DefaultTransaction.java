@@ -19,11 +19,10 @@ import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.protocol.commit.Write;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** The typed writes and guards of one attempt. Arrays from the caller are copied. */
 final class DefaultTransaction extends DefaultView
-    implements Transaction, WriteValidation, RangeDeletions, ReadRevisionSource {
+    implements Transaction, GuardSink, WriteValidation, RangeDeletions, ReadRevisionSource {
   private final TransactionBuffer buffer;
 
   DefaultTransaction(TransactionBuffer buffer) {
@@ -101,27 +100,13 @@ final class DefaultTransaction extends DefaultView
   }
 
   @Override
-  public void requireValue(byte[] key, String pointer, @Nullable Object expected) {
-    int pointerBytes = Utf8Codec.encodeText(requireNonNull(pointer, "pointer")).length;
-    byte[] json = JsonOperands.encodeOperand(expected);
-    buffer.addGuard(
-        new Guard.ValueEquals(key.clone(), pointer, json), key.length + pointerBytes + json.length);
-  }
-
-  @Override
-  public void requireModRevision(byte[] key, long modRevision) {
-    requireNonNegative("modRevision", modRevision);
-    buffer.addGuard(new Guard.ModRevisionEquals(key.clone(), modRevision), key.length);
-  }
-
-  @Override
-  public void requireAbsent(byte[] key) {
-    buffer.addGuard(new Guard.KeyAbsent(key.clone()), key.length);
+  public void addGuard(Guard.OnRow guard, int byteCount) {
+    buffer.addGuard(guard, byteCount);
   }
 
   @Override
   public void requireCountAtMost(Query<?> indexQuery, long maxCount) {
-    requireNonNegative("maxCount", maxCount);
+    GuardSink.requireNonNegative("maxCount", maxCount);
     ResolvedQuery query = resolveGuardQuery(indexQuery);
     buffer.addGuard(
         new Guard.IndexCountAtMost(query.space(), query.range(), maxCount), query.range());
@@ -129,7 +114,7 @@ final class DefaultTransaction extends DefaultView
 
   @Override
   public void requireCountAtLeast(Query<?> indexQuery, long minCount) {
-    requireNonNegative("minCount", minCount);
+    GuardSink.requireNonNegative("minCount", minCount);
     ResolvedQuery query = resolveGuardQuery(indexQuery);
     buffer.addGuard(
         new Guard.IndexCountAtLeast(query.space(), query.range(), minCount), query.range());
@@ -180,11 +165,5 @@ final class DefaultTransaction extends DefaultView
       throw new IllegalArgumentException("indexQuery must select from an index, without a limit");
     }
     return ResolvedQuery.resolveQuery(DefaultQuery.from(indexQuery), buffer);
-  }
-
-  private static void requireNonNegative(String parameterName, long value) {
-    if (value < 0) {
-      throw new IllegalArgumentException(parameterName + " must not be negative: " + value);
-    }
   }
 }

@@ -37,7 +37,8 @@ class BulkBackoffTest {
             client::transactAsync,
             backoff,
             new UniqueIndexCoverage(CompletableFuture::new, () -> false, () -> 0),
-            TransactionOptions.DEFAULT)) {
+            TransactionOptions.DEFAULT,
+            new JobGuards(_ -> {}))) {
       writer.put(new byte[] {1}, new byte[] {2});
       assertThatThrownBy(writer::flush)
           .isInstanceOfSatisfying(

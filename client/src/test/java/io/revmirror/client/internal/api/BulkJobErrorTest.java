@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.revmirror.client.BulkWriter;
+import io.revmirror.client.BulkWriter.WriteRange;
 import io.revmirror.client.CommitResult;
 import io.revmirror.client.OutcomeUnknownException;
+import io.revmirror.client.RejectedException;
 import io.revmirror.client.Transaction;
 import io.revmirror.client.TransactionOptions;
 import io.revmirror.client.internal.transaction.TransactionBuffer;
@@ -50,6 +52,32 @@ class BulkJobErrorTest {
     assertThat(writer.getSavedCount()).isEqualTo(1);
     assertThat(writer.getUnresolvedTransactionIds())
         .containsExactly(unknownOutcome.getTransactionId());
+  }
+
+  @Test
+  void savedRangesIncludeCommitsThatOvertookAFailedGuard() {
+    BulkWriter writer = startCommits(this::startPendingTransaction, 6);
+    RejectedException rejection = new RejectedException(ErrorCode.GUARD_FAILED, "injected");
+    List.of(0, 2, 3, 5).forEach(index -> commitActions.get(index).run());
+    List.of(1, 4).forEach(index -> results.get(index).completeExceptionally(rejection));
+
+    assertThatThrownBy(writer::flush).isSameAs(rejection);
+
+    assertThat(writer.getSavedCount()).isEqualTo(1);
+    assertThat(writer.getSavedRanges())
+        .containsExactly(new WriteRange(0, 1), new WriteRange(2, 4), new WriteRange(5, 6));
+  }
+
+  @Test
+  void commitWithAFailedGuardIsNotSplit() {
+    BulkWriter writer = startCommits(this::startPendingTransaction, 0);
+    writer.delete(new byte[1]);
+    putLargeRow(writer, 0);
+    results
+        .getFirst()
+        .completeExceptionally(new RejectedException(ErrorCode.GUARD_FAILED, "injected"));
+
+    assertThat(results).hasSize(1);
   }
 
   @Test
@@ -103,7 +131,8 @@ class BulkJobErrorTest {
             backoff,
             new UniqueIndexCoverage(
                 () -> CompletableFuture.completedFuture(catalogReader.get()), () -> false, () -> 0),
-            TransactionOptions.DEFAULT);
+            TransactionOptions.DEFAULT,
+            new JobGuards(_ -> {}));
     for (int index = 0; index < commitCount; index++) {
       putLargeRow(writer, index);
     }
