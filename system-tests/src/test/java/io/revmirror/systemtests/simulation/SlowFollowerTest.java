@@ -32,6 +32,7 @@ class SlowFollowerTest {
   private static final int MIRROR_COUNT = 3;
   private static final long ROUND_TRIP_NANOS = MILLISECONDS.toNanos(2);
   private static final long DELAY_NANOS = MILLISECONDS.toNanos(20);
+  private static final long NOISE_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
   private static final long FAULT_DURATION_NANOS = SECONDS.toNanos(60);
 
   private SimulatedFleet fleet;
@@ -130,20 +131,26 @@ class SlowFollowerTest {
     assertThat(fleet.getMoveCount()).isZero();
   }
 
+  /** As on a saturated host, a different follower is slow every half second. */
+  @Test
+  void lastingNoiseExhaustsTheBudgetsOfProbesAndMoves() {
+    for (int step = 0; step < 60; step++) {
+      fleet.scheduler.schedule(step * NOISE_INTERVAL_NANOS, this::delayRandomFollower);
+    }
+    fleet.runInterval(15);
+    List<Message> sentMessages = recordMessagesOfFirstMirror();
+
+    fleet.runInterval(15);
+
+    // At most 1.5 rounds a second of four probes, and the heartbeats to the leader.
+    assertThat(sentMessages).filteredOn(DelayProbe.class::isInstance).hasSizeLessThan(15 * 7);
+    assertThat(fleet.getMoveCount()).isLessThanOrEqualTo(2 * MIRROR_COUNT);
+  }
+
   @Test
   void mirrorQueuesOneRoundOfDelayProbesWhileTheLeaderStalls() {
     fleet.runInterval(2);
-    List<Message> sentMessages = new ArrayList<>();
-    fleet
-        .members
-        .getFirst()
-        .machine()
-        .getProcess()
-        .setSendInterceptor(
-            message -> {
-              sentMessages.add(message);
-              return message;
-            });
+    List<Message> sentMessages = recordMessagesOfFirstMirror();
     int leaderId = IntStream.rangeClosed(1, 5).filter(id -> fleet.getNode(id).isLeader()).sum();
 
     fleet.getNodeMachine(leaderId).getProcess().pauseFor(SECONDS.toNanos(1));
@@ -190,6 +197,31 @@ class SlowFollowerTest {
     latenciesNanos.clear();
     fleet.runInterval(2);
     assertThat(latenciesNanos).hasSizeGreaterThan(100).allMatch(nanos -> nanos < 2 * DELAY_NANOS);
+  }
+
+  private void delayRandomFollower() {
+    List<Integer> followerIds = fleet.getFollowerIds();
+    int nodeId = followerIds.get(fleet.scheduler.getRandom().nextInt(followerIds.size()));
+    fleet.network.addFixedDelay(
+        List.of(fleet.getNodeMachine(nodeId)),
+        fleet.members.stream().map(SimulatedFleet.Member::machine).toList(),
+        2 * DELAY_NANOS,
+        NOISE_INTERVAL_NANOS);
+  }
+
+  private List<Message> recordMessagesOfFirstMirror() {
+    List<Message> sentMessages = new ArrayList<>();
+    fleet
+        .members
+        .getFirst()
+        .machine()
+        .getProcess()
+        .setSendInterceptor(
+            message -> {
+              sentMessages.add(message);
+              return message;
+            });
+    return sentMessages;
   }
 
   private void repeatFreshRead(Client client, SimulatedProcess process, List<Long> latenciesNanos) {

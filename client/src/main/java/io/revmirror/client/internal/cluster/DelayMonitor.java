@@ -8,6 +8,7 @@ import io.revmirror.client.internal.Futures;
 import io.revmirror.protocol.delay.PingTimer;
 import io.revmirror.protocol.delay.RecentLatencies;
 import io.revmirror.protocol.read.DelayProbe;
+import io.revmirror.protocol.runtime.Cancellable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A round starts every second while the client reads, and in every slot of 100 ms while there is
  * doubt. No probe uses the connection of a stream, whose backlog may be the client's own fault.
+ *
+ * <p>On a saturated host the doubt never ends, and probes and moves add to the load that causes it.
+ * So both have a budget, which a single fault does not exhaust. See journal/wide-fleet.md.
  */
 public final class DelayMonitor {
   private static final int TICKS_PER_SLOT = 2;
@@ -36,13 +40,39 @@ public final class DelayMonitor {
   /** After the first answer, a round waits this many times as long for the others. */
   private static final int CUTOFF_FACTOR = 3;
 
-  private record Round(
-      List<NodeLink> links, long startNanos, Map<NodeLink, Long> roundTripsNanos) {}
+  /** Fills the windows at the start, and then again for each of two faults. */
+  private static final int EXTRA_ROUND_BURST = 48;
+
+  private static final long EXTRA_ROUND_INTERVAL_NANOS = SECONDS.toNanos(2);
+  private static final int MOVE_BURST = 4;
+  private static final long MOVE_INTERVAL_NANOS = SECONDS.toNanos(30);
+
+  /** A return to a preferred node leaves this many moves for leaving slow ones. */
+  private static final int RESERVED_MOVE_COUNT = 2;
+
+  private static final class Round {
+    final List<NodeLink> links;
+    final long startNanos;
+    final Map<NodeLink, Long> roundTripsNanos = new HashMap<>();
+
+    /** Set by the first answer. */
+    long endNanos;
+
+    Cancellable endTimer = () -> {};
+
+    Round(List<NodeLink> links, long startNanos) {
+      this.links = links;
+      this.startNanos = startNanos;
+    }
+  }
 
   private final ClientContext context;
   private final ClusterConnections cluster;
   private final long seed;
   private final Supplier<Optional<NodeLink>> currentNode;
+  private final TokenBucket extraRounds;
+  private final TokenBucket moves;
+  private boolean isRoundRequested;
   private long tickCount;
   private long idleSlots = IDLE_TIMEOUT_SLOTS;
   private long slotsUntilRound;
@@ -66,6 +96,9 @@ public final class DelayMonitor {
     this.cluster = cluster;
     this.seed = seed;
     this.currentNode = currentNode;
+    extraRounds =
+        new TokenBucket(EXTRA_ROUND_BURST, EXTRA_ROUND_INTERVAL_NANOS, context.getNanoTime());
+    moves = new TokenBucket(MOVE_BURST, MOVE_INTERVAL_NANOS, context.getNanoTime());
     context.addComponent(this::onTick, () -> {});
   }
 
@@ -79,7 +112,7 @@ public final class DelayMonitor {
 
   public void requestRound() {
     context.checkLoopThread();
-    slotsUntilRound = 0;
+    isRoundRequested = true;
   }
 
   /** Returns the best follower other than the current node. */
@@ -87,12 +120,22 @@ public final class DelayMonitor {
     return listFollowers().stream().filter(link -> !isCurrent(link)).findFirst();
   }
 
-  /** Returns a follower that ranks above the current node and has been measured as fast. */
-  public Optional<NodeLink> findReplacement() {
+  /**
+   * Returns a follower that ranks above {@code current} and has been measured as fast, and charges
+   * the move to the budget. Leaving the leader or a failing node is free.
+   */
+  public Optional<NodeLink> claimReplacement(NodeLink current) {
+    long nowNanos = context.getNanoTime();
     return listFollowers().stream()
         .takeWhile(link -> !isCurrent(link))
         .filter(link -> link.getRoundTrips().isFull() && !link.isSlow())
-        .findFirst();
+        .findFirst()
+        .filter(
+            link ->
+                !NodeRanking.isUsableFollower(current, nowNanos)
+                    || moves.tryTakeToken(
+                        NodeRanking.isInSameTier(link, current, nowNanos) ? RESERVED_MOVE_COUNT : 0,
+                        nowNanos));
   }
 
   private List<NodeLink> listFollowers() {
@@ -109,11 +152,13 @@ public final class DelayMonitor {
   private void onTick() {
     if (++tickCount % TICKS_PER_SLOT == 0
         && idleSlots++ < IDLE_TIMEOUT_SLOTS
-        && --slotsUntilRound <= 0
+        && (--slotsUntilRound <= 0 || isRoundRequested)
         && (unansweredRound == null
-            || context.hasPassed(unansweredRound.startNanos() + MAX_ROUND_WAIT_NANOS))
+            || context.hasPassed(unansweredRound.startNanos + MAX_ROUND_WAIT_NANOS))
         && cluster.getLeader() != null
-        && currentNode.get().isPresent()) {
+        && currentNode.get().isPresent()
+        && (slotsUntilRound <= 0 || extraRounds.tryTakeToken(0, context.getNanoTime()))) {
+      isRoundRequested = false;
       slotsUntilRound = ROUTINE_INTERVAL_SLOTS;
       long delayNanos = context.getEnvironment().getRandom().nextLong(ClientContext.TICK_NANOS);
       context.getLoop().schedule(delayNanos, this::startRound);
@@ -121,9 +166,9 @@ public final class DelayMonitor {
   }
 
   private void startRound() {
-    Round round = new Round(listFollowers(), context.getNanoTime(), new HashMap<>());
-    unansweredRound = round.links().isEmpty() ? null : round;
-    for (NodeLink link : round.links()) {
+    Round round = new Round(listFollowers(), context.getNanoTime());
+    unansweredRound = round.links.isEmpty() ? null : round;
+    for (NodeLink link : round.links) {
       Futures.handleReply(
           link.getConnection().call(new DelayProbe(), DelayProbe.class, PROBE_TIMEOUT_NANOS),
           _ -> onAnswered(round, link),
@@ -132,29 +177,33 @@ public final class DelayMonitor {
   }
 
   private void onAnswered(Round round, NodeLink link) {
-    long roundTripNanos = context.getNanoTime() - round.startNanos();
-    if (round.roundTripsNanos().isEmpty()) {
+    long roundTripNanos = context.getNanoTime() - round.startNanos;
+    if (round.roundTripsNanos.isEmpty()) {
       unansweredRound = null;
       long waitNanos = CUTOFF_FACTOR * roundTripNanos + TIMER_MARGIN_NANOS;
-      long endNanos = context.getNanoTime() + waitNanos;
-      context.getLoop().schedule(waitNanos, () -> finishRound(round, endNanos));
+      round.endNanos = context.getNanoTime() + waitNanos;
+      round.endTimer = context.getLoop().schedule(waitNanos, () -> finishRound(round));
     }
-    round.roundTripsNanos().put(link, roundTripNanos);
+    round.roundTripsNanos.put(link, roundTripNanos);
+    if (round.roundTripsNanos.size() == round.links.size() && !context.hasPassed(round.endNanos)) {
+      round.endTimer.cancel(); // Saves a wake-up.
+      finishRound(round);
+    }
   }
 
-  private void finishRound(Round round, long endNanos) {
-    if (context.hasPassed(endNanos + TIMER_MARGIN_NANOS)) {
+  private void finishRound(Round round) {
+    if (context.hasPassed(round.endNanos + TIMER_MARGIN_NANOS)) {
       return; // This process was paused, perhaps between two answers.
     }
-    for (NodeLink link : round.links()) {
-      link.getRoundTrips().addSample(round.roundTripsNanos().getOrDefault(link, UNANSWERED_NANOS));
+    for (NodeLink link : round.links) {
+      link.getRoundTrips().addSample(round.roundTripsNanos.getOrDefault(link, UNANSWERED_NANOS));
       if (!link.getRoundTrips().isFull()
-          || !(link.isSlow() || round.roundTripsNanos().containsKey(link))) {
+          || !(link.isSlow() || round.roundTripsNanos.containsKey(link))) {
         requestRound();
       }
     }
     List<NodeLink> links =
-        round.links().stream().filter(link -> link.getRoundTrips().isFull()).toList();
+        round.links.stream().filter(link -> link.getRoundTrips().isFull()).toList();
     medianNanos = getLeastNanos(links, 50);
     long tailNanos = getLeastNanos(links, 80);
     for (NodeLink link : links) {

@@ -47,6 +47,10 @@ final class NodeRanking {
     return getTier(link, nowNanos).compareTo(Tier.LEADER) < 0;
   }
 
+  static boolean isInSameTier(NodeLink first, NodeLink second, long nowNanos) {
+    return getTier(first, nowNanos) == getTier(second, nowNanos);
+  }
+
   private static Tier getTier(NodeLink link, long nowNanos) {
     long suspicionAgeNanos = getSuspicionAgeNanos(link, nowNanos);
     if (link.getTopology().leaderId() == 0 || suspicionAgeNanos < RECENT_SUSPICION_NANOS) {

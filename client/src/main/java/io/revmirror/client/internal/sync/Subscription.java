@@ -281,7 +281,7 @@ final class Subscription implements RpcListener {
       if (source.monitor().countTick(isServing)) {
         abandonSource(source, "it is silent or lagging");
       } else if (isServing && dialedLinks.isEmpty()) {
-        delayMonitor.findReplacement().ifPresent(this::dialNode);
+        delayMonitor.claimReplacement(source.link()).ifPresent(this::dialNode);
       }
     }
     connectIfNeeded();
