@@ -20,6 +20,7 @@ import io.revmirror.server.scheduler.FairExecutor;
 import io.revmirror.server.service.ClientRegistry;
 import io.revmirror.server.service.ConnectionAcceptor;
 import io.revmirror.server.service.StoreService;
+import io.revmirror.server.storage.FoundingFile;
 import io.revmirror.server.storage.NodeStorage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -149,11 +150,12 @@ final class NodeInstance {
       openStorage(clusterId);
       return;
     }
+    ClusterFormation formation =
+        new ClusterFormation(config, environment, coreLoop, this::joinCluster);
     acceptor.setStartupPhase(
-        "has an empty data directory and waits until most other nodes in `members` report one cluster id; start them or set `cluster-id`. A new cluster must be created with `revmirror format`",
-        false);
-    coreLoop.execute(
-        new ClusterIdDiscovery(config, environment, coreLoop, this::joinCluster)::queryPeers);
+        "has an empty data directory and waits until most other nodes in `members` report one cluster id; start them or set `cluster-id`. To create a new cluster, run `revmirror init` (or `revmirror format` on each stopped node)",
+        formation);
+    formation.start();
   }
 
   /** A configured cluster id also stands for the clusters that were recovered from it. */
@@ -172,14 +174,16 @@ final class NodeInstance {
   }
 
   private void openStorage(UUID clusterId) throws IOException {
-    acceptor.setStartupPhase("is loading its data directory", true);
+    acceptor.setStartupPhase("is loading its data directory", null);
+    NodeIdentity identity = new NodeIdentity(clusterId, config.nodeId());
+    new FoundingFile(config.storage(), environment.getDisk()).consumeProposal(identity);
     NodeContext context = new NodeContext(config, clusterId, environment, coreLoop);
     StorageEvents events = new StorageEvents(coreLoop);
     CompletableFuture<NodeStorage.Opened> opening =
         NodeStorage.open(
             config.storage(),
             environment,
-            new NodeIdentity(clusterId, config.nodeId()),
+            identity,
             requireNonNull(config.members().get(config.nodeId())),
             coreLoop.getUnguardedLoop(),
             events);

@@ -174,7 +174,7 @@ public final class StoreNode implements AutoCloseable {
     closeAsync().join();
   }
 
-  private static Membership createFoundingMembership(NodeConfig config) {
+  static Membership createFoundingMembership(NodeConfig config) {
     return Membership.of(
         config.members().entrySet().stream()
             .map(entry -> new Member(entry.getKey(), entry.getValue().toString(), true))

@@ -9,6 +9,7 @@ public final class AdminCommands {
   /** Returns the commands that connect to a running cluster. */
   public static List<Class<?>> getTypes() {
     return List.of(
+        InitCommand.class,
         StatusCommand.class,
         ReadyCommand.class,
         CompactCommand.class,

@@ -10,6 +10,7 @@ public sealed interface AdminRequest extends Message
     permits AddMemberRequest,
         ChangedKeysRequest,
         CheckpointRequest,
+        InitRequest,
         LogHistoryRequest,
         RecoverRequest,
         RecoveryStatusRequest,

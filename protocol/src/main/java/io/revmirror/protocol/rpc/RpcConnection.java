@@ -116,6 +116,26 @@ public final class RpcConnection {
   }
 
   /**
+   * Sends {@code request} to a node in place of a {@link Hello}, on a connection of its own. The
+   * result is that of {@link #call(Message, long)}.
+   */
+  public static CompletableFuture<Message> callWithoutHandshake(
+      Network network, EventLoop loop, Endpoint endpoint, Message request, long timeoutNanos) {
+    return CompletableFuture.supplyAsync(
+            () -> new RpcConnection(network, loop, endpoint, Hello.Kind.CLIENT, RpcListener.NONE),
+            loop)
+        .thenCompose(
+            rpc ->
+                rpc.call(request, timeoutNanos)
+                    .thenApply(
+                        reply -> {
+                          rpc.requireNodeRole();
+                          return reply;
+                        })
+                    .whenComplete((_, _) -> rpc.close()));
+  }
+
+  /**
    * Sends a request. The future yields the reply, which may be a {@code Failure}, or fails with an
    * {@link RpcException} if there is none.
    */
@@ -253,15 +273,20 @@ public final class RpcConnection {
             });
   }
 
-  private RpcConnection acceptWelcome(Hello hello, Welcome reply) {
+  private void requireNodeRole() {
     Identity identity = connection.getIdentity();
-    if (hello.kind() != Hello.Kind.MIRROR && !identity.hasRole(Role.NODE)) {
+    if (!identity.hasRole(Role.NODE)) {
       throw new RpcException(
           ErrorCode.UNAUTHENTICATED,
           Delivery.NOT_SENT,
           "the certificate of " + endpoint + " has role " + identity.role() + ", expected NODE");
     }
+  }
 
+  private RpcConnection acceptWelcome(Hello hello, Welcome reply) {
+    if (hello.kind() != Hello.Kind.MIRROR) {
+      requireNodeRole();
+    }
     topology = reply.topology();
     history = reply.history();
     welcome = reply;

@@ -9,6 +9,7 @@ import io.revmirror.protocol.admin.AddMemberRequest;
 import io.revmirror.protocol.admin.ChangedKeys;
 import io.revmirror.protocol.admin.ChangedKeysRequest;
 import io.revmirror.protocol.admin.CheckpointRequest;
+import io.revmirror.protocol.admin.InitRequest;
 import io.revmirror.protocol.admin.LogHistory;
 import io.revmirror.protocol.admin.LogHistoryRequest;
 import io.revmirror.protocol.admin.NodeStatus;
@@ -24,6 +25,7 @@ import io.revmirror.protocol.admin.VerifyReply;
 import io.revmirror.protocol.admin.VerifyRequest;
 import io.revmirror.protocol.cluster.ClusterHistory;
 import io.revmirror.protocol.cluster.ForwardedPayload;
+import io.revmirror.protocol.cluster.FoundingProposal;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.cluster.LinkProbe;
 import io.revmirror.protocol.cluster.LinkProbeReply;
@@ -118,6 +120,7 @@ final class MessageRegistry {
           new MessageType<>(25, RevokedIdentities.class, RevokedIdentities::readFrom),
           new MessageType<>(27, PeerClock.class, PeerClock::readFrom),
           new MessageType<>(28, QuotaDetails.class, QuotaDetails::readFrom),
+          new MessageType<>(29, FoundingProposal.class, FoundingProposal::readFrom),
           // 30 to 49: commits.
           new MessageType<>(30, OpenSession.class, reader -> new OpenSession()),
           new MessageType<>(31, SessionOpened.class, SessionOpened::readFrom),
@@ -186,6 +189,7 @@ final class MessageRegistry {
           new MessageType<>(144, ChangedKeys.class, ChangedKeys::readFrom),
           new MessageType<>(145, LogHistoryRequest.class, _ -> new LogHistoryRequest()),
           new MessageType<>(146, LogHistory.class, LogHistory::readFrom),
+          new MessageType<>(150, InitRequest.class, _ -> new InitRequest()),
           // 160 to 169: traces.
           new MessageType<>(160, TraceRequest.class, TraceRequest::readFrom),
           new MessageType<>(161, TraceReply.class, TraceReply::readFrom),

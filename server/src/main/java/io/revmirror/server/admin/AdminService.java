@@ -1,11 +1,13 @@
 package io.revmirror.server.admin;
 
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.Success;
 import io.revmirror.protocol.admin.AddMemberRequest;
 import io.revmirror.protocol.admin.AdminRequest;
 import io.revmirror.protocol.admin.ChangedKeysRequest;
 import io.revmirror.protocol.admin.CheckpointRequest;
 import io.revmirror.protocol.admin.CommitLatency;
+import io.revmirror.protocol.admin.InitRequest;
 import io.revmirror.protocol.admin.LogHistoryRequest;
 import io.revmirror.protocol.admin.MirrorStatus;
 import io.revmirror.protocol.admin.NodeStatus;
@@ -123,6 +125,7 @@ public final class AdminService {
       case TransferLeadershipRequest transfer ->
           receiver.accept(membership.transferLeadership(transfer.nodeId()));
       case SafeToStopRequest check -> membership.checkSafeToStop(check, receiver);
+      case InitRequest _ -> receiver.accept(new Success());
       case RecoveryStatusRequest _ -> receiver.accept(recovery.reportStatus());
       case LogHistoryRequest _ -> FailureReplies.sendWhenDone(recovery.readLogHistory(), receiver);
       case RecoverRequest recover -> recovery.recoverNode(recover, receiver);

@@ -103,16 +103,39 @@ public final class DataDirectory implements Closeable {
       }
       disk.openForWriting(restoreFile).close();
       directory.sync();
-      for (String name : disk.listNames(path)) {
-        if (isNodeFile(name)) {
-          disk.delete(path.resolve(name));
-        }
-      }
+      directory.deleteNodeFiles();
       directory.claimIdentity();
       return directory;
     } catch (IOException e) {
       directory.close();
       throw e;
+    }
+  }
+
+  /** Locks the directory without assigning it to {@code identity}. */
+  public static DataDirectory openUnclaimed(Disk disk, Path path, NodeIdentity identity)
+      throws IOException {
+    return new DataDirectory(disk, path, identity);
+  }
+
+  /** Like {@link #requireUnused}, but files that were set aside count too. */
+  public void requireNoData() throws IOException {
+    for (String name : disk.listNames(path)) {
+      if (isNodeFile(name)
+          || name.equals(RESTORE_FILE)
+          || name.endsWith(QUARANTINE_SUFFIX)
+          || name.startsWith(RETIRED_DIRECTORY_PREFIX)) {
+        throw new IOException("data directory " + path + " holds " + name);
+      }
+    }
+  }
+
+  /** Deletes the identity, the hard state, the log and the checkpoints. */
+  public void deleteNodeFiles() throws IOException {
+    for (String name : disk.listNames(path)) {
+      if (isNodeFile(name)) {
+        disk.delete(path.resolve(name));
+      }
     }
   }
 

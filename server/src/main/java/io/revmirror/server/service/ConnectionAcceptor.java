@@ -7,17 +7,23 @@ import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.Success;
 import io.revmirror.protocol.WireVersion;
+import io.revmirror.protocol.admin.InitRequest;
+import io.revmirror.protocol.cluster.FoundingProposal;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.cluster.Welcome;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.runtime.ConnectionHandler;
 import io.revmirror.protocol.security.Identity;
 import io.revmirror.protocol.security.Role;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Checks the {@link Hello} of each accepted connection, then treats it as a client or a peer. */
+/**
+ * Checks the {@link Hello} of each accepted connection, then treats it as a client or a peer. The
+ * requests that form a cluster come without a {@code Hello}.
+ */
 public final class ConnectionAcceptor {
   /** The code with which a node that has no cluster id yet refuses other nodes. */
   public static final ErrorCode EMPTY_NODE_CODE = ErrorCode.PRECONDITION_FAILED;
@@ -27,7 +33,7 @@ public final class ConnectionAcceptor {
   private final int nodeId;
   private volatile String startupPhase = "is starting";
   private volatile @Nullable StoreService service;
-  private volatile boolean isEmpty;
+  private volatile @Nullable FormationHandler formation;
 
   public ConnectionAcceptor(int nodeId) {
     this.nodeId = nodeId;
@@ -40,9 +46,11 @@ public final class ConnectionAcceptor {
   /**
    * Sets the cause, following "node N", with which connections are refused until {@link
    * #startServing}.
+   *
+   * @param formationHandler null once the node has a cluster id
    */
-  public void setStartupPhase(String phase, boolean hasClusterId) {
-    isEmpty = !hasClusterId;
+  public void setStartupPhase(String phase, @Nullable FormationHandler formationHandler) {
+    formation = formationHandler;
     startupPhase = phase;
     LOGGER.info("Node {} {}", nodeId, phase);
   }
@@ -81,6 +89,40 @@ public final class ConnectionAcceptor {
       case MIRROR ->
           new Failure(ErrorCode.INVALID_REQUEST, "this endpoint is a store node, not a mirror");
     };
+  }
+
+  private Failure refuseDuringStartup(Hello hello, Identity identity) {
+    FormationHandler handler = formation;
+    if (handler != null && hello.kind() == Hello.Kind.PEER && identity.hasRole(Role.NODE)) {
+      handler.recordPeerHello(hello);
+    }
+    return new Failure(
+        handler != null && hello.nodeId() != 0 ? EMPTY_NODE_CODE : ErrorCode.NOT_READY,
+        "node " + nodeId + " " + startupPhase);
+  }
+
+  /** Returns the refusal, or null if the {@link FormationHandler} will reply. */
+  private @Nullable Failure tryAcceptFormationRequest(
+      Connection connection, long requestId, Message request) {
+    Identity identity = connection.getIdentity();
+    Failure denial =
+        AccessPolicy.checkRole(identity, request instanceof InitRequest ? Role.ADMIN : Role.NODE);
+    if (denial != null) {
+      return denial;
+    }
+    FormationHandler handler = formation;
+    if (handler == null) {
+      StoreService store = service;
+      String state = store == null ? startupPhase : "belongs to cluster " + store.getClusterId();
+      return new Failure(ErrorCode.NOT_READY, "node " + nodeId + " " + state);
+    }
+    Consumer<Message> receiver = reply -> connection.send(requestId, reply);
+    if (request instanceof FoundingProposal proposal) {
+      handler.handleProposal(proposal, receiver);
+    } else {
+      handler.handleInit(receiver);
+    }
+    return null;
   }
 
   /** Returns null if the version of {@code hello} is supported. */
@@ -142,6 +184,9 @@ public final class ConnectionAcceptor {
 
     /** Returns the refusal, or null once the connection has been accepted. */
     private @Nullable Failure tryAccept(Connection connection, long requestId, Message message) {
+      if (message instanceof InitRequest || message instanceof FoundingProposal) {
+        return tryAcceptFormationRequest(connection, requestId, message);
+      }
       if (!(message instanceof Hello hello)) {
         return new Failure(
             ErrorCode.INVALID_REQUEST,
@@ -149,9 +194,7 @@ public final class ConnectionAcceptor {
       }
       StoreService store = service;
       if (store == null) {
-        return new Failure(
-            isEmpty && hello.nodeId() != 0 ? EMPTY_NODE_CODE : ErrorCode.NOT_READY,
-            "node " + nodeId + " " + startupPhase);
+        return refuseDuringStartup(hello, connection.getIdentity());
       }
       Failure refusal = findRefusal(store, hello, connection.getIdentity());
       if (refusal != null) {

@@ -48,6 +48,11 @@ public final class DirectoryLocation {
     directory.writeState(STATE_FILE, new ByteWriter().writeRaw(location.getBytes(UTF_8)));
   }
 
+  /** Returns whether a node has ever started on the directory. */
+  static boolean hasStarted(DataDirectory directory) throws IOException {
+    return directory.getDisk().exists(directory.getPath().resolve(ID_FILE));
+  }
+
   /** Lets a stopped node's directory start anywhere once. No copy of it may ever run. */
   public static void deleteLocation(Disk disk, Path dataDirectory) throws IOException {
     disk.delete(dataDirectory.resolve(STATE_FILE));

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,16 @@ public abstract class AdminClient implements AutoCloseable {
     return Services.loadService(AdminProvider.class)
         .createClient(endpoints, tlsConfig, expectedClusterId);
   }
+
+  /**
+   * Forms a cluster if every node in the nodes' {@code members} is running and empty. Then, and
+   * also if a cluster exists already, it waits for a leader and yields the cluster id. A client
+   * with an expected cluster id never forms one.
+   *
+   * @param progressListener receives each new cause of a delay
+   */
+  public abstract CompletableFuture<UUID> initCluster(
+      Duration timeout, Consumer<String> progressListener);
 
   /** Reports every member. If no node that answers knows the members, it reports the endpoints. */
   public abstract CompletableFuture<ClusterStatus> getStatus();

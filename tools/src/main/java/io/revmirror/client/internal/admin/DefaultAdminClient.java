@@ -3,6 +3,7 @@ package io.revmirror.client.internal.admin;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.client.RevmirrorException;
+import io.revmirror.client.UnavailableException;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.admin.ClusterStatus;
 import io.revmirror.client.admin.NodeReport;
@@ -44,8 +45,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -74,6 +79,28 @@ public final class DefaultAdminClient extends AdminClient {
     backupWorker = environment.createWorkerPool("revmirror-backup", 1);
     caller = new NodeCaller(environment, loop);
     statusQuery = new StatusQuery(caller, selector);
+  }
+
+  @Override
+  public CompletableFuture<UUID> initCluster(Duration timeout, Consumer<String> progressListener) {
+    Set<String> reportedCauses = ConcurrentHashMap.newKeySet();
+    return calls.trackCall(
+        caller.retryUntil(
+            caller.getDeadlineNanos(timeout),
+            () ->
+                new InitAttempt(environment.getNetwork(), loop, statusQuery.getSelector())
+                    .start()
+                    .thenCompose(_ -> findLeader())
+                    .thenApply(leader -> StatusChecks.getStatus(leader).clusterId())
+                    .whenComplete(
+                        (_, exception) -> {
+                          if (exception != null
+                              && Futures.unwrapFailure(exception)
+                                  instanceof UnavailableException cause
+                              && reportedCauses.add(String.valueOf(cause.getMessage()))) {
+                            progressListener.accept("waiting: " + cause.getMessage());
+                          }
+                        })));
   }
 
   @Override
