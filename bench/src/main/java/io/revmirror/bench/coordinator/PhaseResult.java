@@ -74,6 +74,7 @@ public record PhaseResult(
     report.putValue("leader_changes", leaderChangeCount);
     floor.addToReport(report);
     report.putNumber("clock_error_ms", Timing.toMillis(clockErrorNanos));
+    report.putValue("start_unix_seconds", Math.round(phase.toMeasuredStartUnixSeconds()));
     report.putValue("warm_up_seconds", phase.warmUpNanos() / Timing.NANOS_PER_SECOND);
     report.putValue("seconds", Math.round(phase.getMeasuredSeconds()));
   }

@@ -23,6 +23,10 @@ import java.util.stream.IntStream;
 final class TraceSamples {
   private static final String PREFIX = "trace_";
   private static final String LATENCY = PREFIX + "latency_ms";
+  private static final String STAGE_PREFIX = PREFIX + "stage_";
+
+  /** The second of the measured part in which each traced transaction started. */
+  private static final String START_SECOND = "traceStartSecond";
 
   /** Values travel as integers, in millionths of their unit. */
   private static final long SCALE = 1_000_000;
@@ -40,14 +44,24 @@ final class TraceSamples {
       traces.clear();
       phase.sleepUntil(phase.durationNanos());
     }
-    List<Map<String, Long>> rows = traces.stream().map(TraceSamples::toRow).toList();
+    List<TransactionTrace> finished = List.copyOf(traces);
+    List<Map<String, Long>> rows = finished.stream().map(TraceSamples::toRow).toList();
     for (String name : rows.isEmpty() ? List.<String>of() : rows.getFirst().keySet()) {
       recorder.putValues(
           name, rows.stream().mapToLong(row -> row.getOrDefault(name, 0L)).toArray());
     }
+    long startMillis = (long) (1000 * phase.toMeasuredStartUnixSeconds());
+    recorder.putValues(
+        START_SECOND,
+        finished.stream()
+            .mapToLong(trace -> Math.floorDiv(trace.startTime().toEpochMilli() - startMillis, 1000))
+            .toArray());
   }
 
-  /** Adds the median, the p99 and the mean in the slowest 1% of the traces, for each field. */
+  /**
+   * Adds the median, the p99 and the mean in the slowest 1% of the traces, for each field, and each
+   * stage's mean in each second.
+   */
   static void addToReport(Report report, PhaseResult result) {
     long[] latencies = result.getValues(WorkerRole.MIRROR, LATENCY).toArray();
     if (latencies.length == 0) {
@@ -74,7 +88,25 @@ final class TraceSamples {
         (double) getPercentile(values, 50), (double) getPercentile(values, 99), slowMean
       };
       report.putNumbers(name, Arrays.stream(figures).map(figure -> figure / SCALE).toArray());
+      if (name.startsWith(STAGE_PREFIX)) {
+        report.putNumbers(name + "_by_second", getMeansBySecond(result, values));
+      }
     }
+  }
+
+  /** A second without a trace has a mean of 0. */
+  private static double[] getMeansBySecond(PhaseResult result, long[] values) {
+    long[] startSeconds = result.getValues(WorkerRole.MIRROR, START_SECOND).toArray();
+    double[] sums = new double[(int) Math.ceil(result.phase().getMeasuredSeconds())];
+    int[] counts = new int[sums.length];
+    for (int index = 0; index < values.length; index++) {
+      int second = Math.clamp(startSeconds[index], 0, sums.length - 1);
+      sums[second] += (double) values[index] / SCALE;
+      counts[second]++;
+    }
+    return IntStream.range(0, sums.length)
+        .mapToDouble(second -> sums[second] / Math.max(1, counts[second]))
+        .toArray();
   }
 
   private static long getPercentile(long[] values, int percent) {
@@ -91,7 +123,7 @@ final class TraceSamples {
         .forEach(
             (stage, duration) ->
                 row.put(
-                    PREFIX + "stage_" + stage.name().toLowerCase(Locale.ROOT) + "_ms",
+                    STAGE_PREFIX + stage.name().toLowerCase(Locale.ROOT) + "_ms",
                     duration.toNanos()));
     putActivity(row, PREFIX + "mirror_", trace.mirrorActivity());
     putActivity(row, PREFIX + "leader_", trace.leaderActivity());
