@@ -70,6 +70,8 @@ class MirrorRestartTest {
         });
     fleet.compactHistory();
     fleet.runInterval(2);
+    assertThat(getLogBytes()).as("log bytes soon after a snapshot").isGreaterThan(16 << 20);
+    fleet.scheduler.runFor(SECONDS.toNanos(60));
 
     assertThat(getLogBytes()).isLessThan(16 << 20);
     machine.killProcess();

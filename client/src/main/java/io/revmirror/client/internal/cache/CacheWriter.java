@@ -21,16 +21,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the cache directory within a second of the mirror. Applied batches go to the {@link
- * CacheLog}, and a new snapshot is written in the background once replaying them would take about
- * as long as loading it. A failure is logged, and repaired by a later snapshot. Loop-confined.
+ * CacheLog}, and a new snapshot is written in the background when the {@link SnapshotSchedule} says
+ * so. A failure is logged, and repaired by a later snapshot. Loop-confined.
  */
 public final class CacheWriter {
   private static final Logger LOGGER = LoggerFactory.getLogger(CacheWriter.class);
   private static final long FLUSH_INTERVAL_NANOS = SECONDS.toNanos(1);
   private static final int FLUSH_BYTES = 256 << 10;
   private static final long RETRY_DELAY_NANOS = SECONDS.toNanos(60);
-  private static final long MIN_LOG_LIMIT_BYTES = 16 << 20;
-  private static final int DATA_TO_LOG_RATIO = 8;
 
   /** A blocking call of the log. */
   private interface LogTask {
@@ -50,9 +48,7 @@ public final class CacheWriter {
   private final CacheLog log;
   private final WorkerPool logWorker;
   private final DrainableExecutor snapshotWorkers;
-
-  /** Between a half and one, so that the mirrors of a fleet write at different times. */
-  private final double logLimitFactor;
+  private final SnapshotSchedule schedule;
 
   private List<ChangeBatch> unflushedBatches = new ArrayList<>();
   private int unflushedBytes;
@@ -74,7 +70,9 @@ public final class CacheWriter {
     log = cache.createLog();
     logWorker = context.getEnvironment().createWorkerPool("revmirror-cache", 1);
     snapshotWorkers = new DrainableExecutor(cache.getWorkers());
-    logLimitFactor = context.getEnvironment().getRandom().nextDouble(0.5, 1);
+    schedule =
+        new SnapshotSchedule(
+            context.getEnvironment().getRandom().nextDouble(0.5, 1), context.getNanoTime());
     nextFlushNanos = context.getNanoTime();
     nextSnapshotNanos = nextFlushNanos;
   }
@@ -110,9 +108,8 @@ public final class CacheWriter {
       flushBatches();
       checkFiles();
     }
-    long logLimitBytes =
-        Math.max(MIN_LOG_LIMIT_BYTES, engine.getWriterView().getDataBytes() / DATA_TO_LOG_RATIO);
-    if ((!isLogging || logBytes > logLimitFactor * logLimitBytes)
+    long dataBytes = engine.getWriterView().getDataBytes();
+    if ((!isLogging || schedule.isSnapshotDue(logBytes, dataBytes, context.getNanoTime()))
         && findRunningWrite() == null
         && context.hasPassed(nextSnapshotNanos)) {
       startSnapshot(engine, clusterId);
@@ -168,6 +165,7 @@ public final class CacheWriter {
 
   private SnapshotWrite startSnapshot(Engine engine, UUID clusterId) {
     boolean isRequired = !isLogging;
+    schedule.recordSnapshot(context.getNanoTime());
     EngineView view = engine.openView();
     ThrottledExecutor executor =
         new ThrottledExecutor(snapshotWorkers, context.getLoop(), context::getNanoTime);
