@@ -32,7 +32,6 @@ public final class Batcher {
 
   private final ReplicatedState state;
   private final PendingState pending;
-  private final CheckpointTrigger checkpoints;
   private final Environment environment;
   private final Consumer<ChangeBatch> proposer;
   private final ArrayDeque<PendingBatch> inFlight = new ArrayDeque<>();
@@ -47,15 +46,11 @@ public final class Batcher {
   public Batcher(
       ReplicatedState state,
       PendingState pending,
-      long minCheckpointIntervalBytes,
       Environment environment,
       Consumer<ChangeBatch> proposer) {
     EngineView applied = state.getEngine().getWriterView();
     this.state = state;
     this.pending = pending;
-    this.checkpoints =
-        new CheckpointTrigger(
-            minCheckpointIntervalBytes, state.getBytesSinceCheckpoint(), state::getDataBytes);
     this.environment = environment;
     this.proposer = proposer;
     this.open = new PendingBatch(applied.getRevision(), applied.getHistoryHash(), openBatchWriter);
@@ -144,12 +139,8 @@ public final class Batcher {
   }
 
   public void proposeOpenBatch(long clockMillis) {
-    if (checkpoints.isDue(clockMillis)) {
-      open.raiseMark(BatchMark.CHECKPOINT);
-    }
     byte[] originSection = origins.finishSection(environment.currentTimeMillis());
     ChangeBatch batch = open.build(clockMillis, originSection);
-    checkpoints.recordBatch(batch, open.getMark() != BatchMark.NONE, clockMillis);
     long proposalNanos = environment.nanoTime();
     spacing.recordProposal(proposalNanos, batch.getCommitCount());
     open.addWaiter(

@@ -94,8 +94,7 @@ public final class CommitPipeline {
     this.environment = environment;
     this.state = state;
     this.pending = new PendingState(state);
-    this.batcher =
-        new Batcher(state, pending, config.minCheckpointIntervalBytes(), environment, proposer);
+    this.batcher = new Batcher(state, pending, environment, proposer);
     EtcdDeletionWindow etcdDeletions = new EtcdDeletionWindow(state, pending, batcher);
     this.sessions = new PendingSessions(state.copySessions(), pending, batcher, environment);
     Committer committer = new Committer(pending, sessions, batcher, etcdDeletions);

@@ -14,12 +14,15 @@ import io.revmirror.server.commit.CommitPipeline;
 import io.revmirror.server.commit.Requester;
 import io.revmirror.server.retrylock.ReplyReceiver;
 import io.revmirror.server.schema.SchemaPreloader;
+import io.revmirror.server.state.BatchMark;
 import io.revmirror.server.state.BatchMetadata;
+import io.revmirror.server.state.ReplicatedState;
 import io.revmirror.server.stream.History;
 import io.revmirror.server.validation.CommitException;
 import io.revmirror.server.validation.PreparedWrites;
 import io.revmirror.server.validation.WriteRestriction;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +43,8 @@ public final class Leadership {
   private final WorkerPool evaluationWorker;
   private final TailRenumberer renumberer;
   private final SchemaPreloader schemaPreloader;
+  private final CheckpointTrigger checkpointTrigger;
+  private CompletableFuture<?> checkpointProposal = CompletableFuture.allOf();
   private @Nullable CommitPipeline pipeline;
   private long pipelineTerm;
 
@@ -63,6 +68,9 @@ public final class Leadership {
     evaluationWorker =
         context.environment().createWorkerPool("node-" + context.getNodeId() + "-evaluate", 1);
     schemaPreloader = new SchemaPreloader(evaluationWorker);
+    checkpointTrigger =
+        new CheckpointTrigger(
+            context.config().commit().minCheckpointIntervalBytes(), context.getNanoTime());
     renumberer =
         new TailRenumberer(
             context,
@@ -142,6 +150,22 @@ public final class Leadership {
       // A follower scans too, so that its election needs no scan.
       renumberer.advanceScan();
     }
+  }
+
+  /** Call it in each tick. {@code diskQuotaBytes} is the least of the voters' quotas. */
+  void proposeCheckpointIfDue(long diskQuotaBytes) {
+    ReplicatedState state = replica.getState();
+    checkpointTrigger.recordLogBytes(state.getBytesSinceCheckpoint(), context.getNanoTime());
+    if (pipeline != null
+        && checkpointProposal.isDone()
+        && checkpointTrigger.isDue(state.getDataBytes(), diskQuotaBytes)) {
+      checkpointProposal = pipeline.proposeMark(BatchMark.CHECKPOINT);
+    }
+  }
+
+  /** Returns the recent rate of applied batches. */
+  double getLogBytesPerSecond() {
+    return checkpointTrigger.getLogBytesPerSecond();
   }
 
   void close() {

@@ -213,6 +213,8 @@ public final class RaftDriver {
     replica.tick();
     quotaMonitor.updateRestriction(raft.getMembership(), peers::isConnected);
     leadership.tick(peers::findMajorityTimeMillis);
+    leadership.proposeCheckpointIfDue(quotaMonitor.getMinDiskQuotaBytes());
+    storage.getSnapshotService().setLogRate(leadership.getLogBytesPerSecond());
     readBarrier.tick();
     timeline.tick();
     scheduleDrain();

@@ -105,6 +105,14 @@ public final class QuotaMonitor {
     return restriction;
   }
 
+  /** Returns the least disk quota that a voter has reported. */
+  public long getMinDiskQuotaBytes() {
+    return reports.values().stream()
+        .mapToLong(QuotaStatus::diskQuotaBytes)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
   public void updateRestriction(Membership membership, IntPredicate isPeerConnected) {
     engineSupplier.get().setMaxRetainedBytes(quotas.memoryBytes() / 4);
     QuotaStatus status = createStatus();

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +28,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A request that arrives during a write waits, and replaces the one that was waiting, so all
  * nodes end with the same checkpoint. While one waits, or after a failure, writing is not paced: a
- * view that stays pinned too long expires, and the log cannot shrink without a checkpoint. Confined
- * to the core loop.
+ * view that stays pinned too long expires, and the log cannot shrink without a checkpoint. Nor is
+ * it while downloads read the same revision from faster nodes. Confined to the core loop.
  */
 public final class CheckpointWriter {
   private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointWriter.class);
@@ -57,6 +58,7 @@ public final class CheckpointWriter {
   private final Executor writerThread;
   private final EventLoop coreLoop;
   private final BooleanSupplier spaceReservation;
+  private final LongPredicate isRevisionHeld;
   private final Runnable onRetry;
 
   /** Shared by the requests since the last write started. */
@@ -83,6 +85,7 @@ public final class CheckpointWriter {
       Executor writerThread,
       EventLoop coreLoop,
       BooleanSupplier spaceReservation,
+      LongPredicate isRevisionHeld,
       Runnable onRetry) {
     this.nanoClock = nanoClock;
     this.store = store;
@@ -90,6 +93,7 @@ public final class CheckpointWriter {
     this.writerThread = writerThread;
     this.coreLoop = coreLoop;
     this.spaceReservation = spaceReservation;
+    this.isRevisionHeld = isRevisionHeld;
     this.onRetry = onRetry;
     lastRequestNanos = nanoClock.getAsLong();
     lastCompletionNanos = lastRequestNanos;
@@ -172,7 +176,7 @@ public final class CheckpointWriter {
     long durationNanos = request.chunkIntervalNanos() * estimateChunkCount(request.view());
     DiskTasks.handleResult(
         background
-            .waitForSlot(Math.min(durationNanos, MAX_START_WINDOW_NANOS), () -> !isPaced())
+            .waitForSlot(Math.min(durationNanos, MAX_START_WINDOW_NANOS), () -> !isPaced(request))
             .thenCompose(_ -> store.waitForDeletions())
             .thenCompose(
                 _ ->
@@ -187,7 +191,7 @@ public final class CheckpointWriter {
   private CompletableFuture<Void> writeFile(Request request, NewCheckpoint file) {
     ChunkAppender appender = new ChunkAppender(file.writer(), store::estimateFreeBytes);
     return background
-        .submitTask(() -> new SnapshotWriter(request.view(), this::isPaced))
+        .submitTask(() -> new SnapshotWriter(request.view(), () -> isPaced(request)))
         .thenCompose(
             source ->
                 background
@@ -213,13 +217,17 @@ public final class CheckpointWriter {
       file.close();
       return 0;
     }
-    return isPaced()
+    return isPaced(request)
         ? Math.max(request.chunkIntervalNanos(), background.getWriteNanos(chunkBytes))
         : 1;
   }
 
-  private boolean isPaced() {
-    return waitingRequest == null && failureCount == 0 && !isUrgent && !isFlushing;
+  private boolean isPaced(Request request) {
+    return waitingRequest == null
+        && failureCount == 0
+        && !isUrgent
+        && !isFlushing
+        && !isRevisionHeld.test(request.view().getRevision());
   }
 
   private void finishRequest(Request request, @Nullable Throwable error) {

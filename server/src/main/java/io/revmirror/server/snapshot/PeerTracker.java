@@ -22,7 +22,6 @@ import java.util.stream.IntStream;
  */
 final class PeerTracker {
   private static final int MAX_HOLDER_COUNT = 64;
-  private static final int MAX_CHUNK_COUNT = 16_384;
 
   private record ChunkKey(long snapshotRevision, int chunkIndex) {}
 
@@ -31,7 +30,7 @@ final class PeerTracker {
   private final Environment environment;
   private final PeerFailures failures;
 
-  /** In order of the last request. */
+  /** In order of the last request. It has only chunks of this node's checkpoints, for a minute. */
   private final SequencedMap<ChunkKey, List<Holder>> holdersByChunk = new LinkedHashMap<>();
 
   PeerTracker(Environment environment, PeerFailures failures) {
@@ -72,9 +71,8 @@ final class PeerTracker {
       holders.removeFirst();
     }
     holdersByChunk.putLast(getKey(request), holders);
-    while (holdersByChunk.size() > MAX_CHUNK_COUNT
-        || (holdersByChunk.size() > 1
-            && isExpired(holdersByChunk.firstEntry().getValue().getLast()))) {
+    while (holdersByChunk.size() > 1
+        && isExpired(holdersByChunk.firstEntry().getValue().getLast())) {
       holdersByChunk.pollFirstEntry();
     }
   }

@@ -54,6 +54,9 @@ public final class SnapshotService {
   /** A larger attachment is sent in parts of this size, because it may exceed a frame. */
   private static final int ATTACHMENT_PART_BYTES = 1 << 20;
 
+  /** About 100 small commits a second. Below it, a leader serves downloads like a follower. */
+  private static final double MIN_BUSY_LOG_BYTES_PER_SECOND = 32_000;
+
   private final Environment environment;
   private final CheckpointStore store;
   private final RetentionHolds holds;
@@ -67,6 +70,7 @@ public final class SnapshotService {
   private final ChunkQueue queue;
   private final AtomicLong servedBytes = new AtomicLong();
   private volatile boolean isLeader;
+  private volatile boolean isLogBusy = true;
 
   public SnapshotService(
       Environment environment,
@@ -120,7 +124,7 @@ public final class SnapshotService {
         // The leader is the last source, and a download without any starts again.
         boolean canServe =
             store.findByRevision(revision) != null && (isLeader || !queue.isStalled());
-        connection.send(requestId, new HoldReply(canServe, isLeader));
+        connection.send(requestId, new HoldReply(canServe, isLastResort()));
       }
       case ChunkRequest chunkRequest ->
           loop.execute(
@@ -160,9 +164,18 @@ public final class SnapshotService {
     this.isLeader = isLeader;
   }
 
+  public void setLogRate(double bytesPerSecond) {
+    isLogBusy = bytesPerSecond >= MIN_BUSY_LOG_BYTES_PER_SECOND;
+  }
+
   /** Returns the chunk bytes that this node has sent since it started. */
   public long getServedBytes() {
     return servedBytes.get();
+  }
+
+  /** Returns whether this node serves only the downloads that no other node can. */
+  private boolean isLastResort() {
+    return isLeader && (isLogBusy || queue.isStalled());
   }
 
   private Message findManifest(Connection connection, ManifestRequest request) {
@@ -275,10 +288,11 @@ public final class SnapshotService {
                   .formatted(request.chunkIndex(), identity.keyPrefixes(), identity.name())));
       return null;
     }
-    if (isLeader && !request.allowLeader()) {
+    if (isLastResort() && !request.allowLeader()) {
       queued.sendReply(
           new Failure(
-              ErrorCode.PRECONDITION_FAILED, "the leader serves no chunks while a follower can"));
+              ErrorCode.PRECONDITION_FAILED,
+              "a busy leader serves no chunks while a follower can"));
       return null;
     }
     Endpoint requester = queued.getPeerEndpoint();

@@ -138,6 +138,7 @@ public final class NodeStorage {
             threads.checkpointWriter(),
             coreLoop,
             this::tryReserveCheckpointSpace,
+            holds::isHeld,
             requestCheckpoint);
     snapshotService =
         new SnapshotService(
@@ -226,6 +227,7 @@ public final class NodeStorage {
       SnapshotMetadata metadata,
       Supplier<byte[]> stateAttachment,
       boolean compactHistory) {
+    retention.setDataBytes(view.getDataBytes());
     CompactionPoint point = new CompactionPoint(metadata.position().index(), view.getRevision());
     if (compactHistory) {
       retention.requestCompaction(point);

@@ -3,6 +3,7 @@ package io.revmirror.server.storage;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import io.revmirror.engine.Engine;
+import io.revmirror.engine.EngineView;
 import io.revmirror.server.disk.BackgroundIo;
 import io.revmirror.server.disk.DataDirectory;
 import io.revmirror.server.log.DurableLog;
@@ -46,6 +47,7 @@ final class Retention {
   private final BackgroundIo background;
   private final NavigableMap<Long, CompactionPoint> requestedPoints = new TreeMap<>();
   private CompactionPoint compactionPoint;
+  private long dataBytes;
   private long quotaBytes = Long.MAX_VALUE;
   private long headroomEndBytes = Long.MAX_VALUE;
 
@@ -81,6 +83,9 @@ final class Retention {
     this.background = background;
     this.compactionPoint = files.compactionPoint();
     this.appliedIndex = checkpoints.getNewestLogIndex();
+    try (EngineView view = files.checkpoint().engine().openView()) {
+      dataBytes = view.getDataBytes();
+    }
     feed.markCompacted(Math.min(compactionPoint.revision(), feed.getRevision()));
   }
 
@@ -110,6 +115,11 @@ final class Retention {
       lastPointWrite =
           lastPointWrite.handle((_, _) -> writeTask).thenCompose(background::submitTask);
     }
+  }
+
+  /** Takes the size of the keys and values in the latest checkpoint. */
+  void setDataBytes(long dataBytes) {
+    this.dataBytes = dataBytes;
   }
 
   void setQuota(long quotaBytes, long headroomEndBytes) {
@@ -233,9 +243,12 @@ final class Retention {
   /**
    * Returns the bound on the log plus superseded checkpoints while downloads hold them. With the
    * newest checkpoint and the one being written, it bounds the data directory. A quarter of the
-   * history's size remains for the next segment and those that await deletion.
+   * history's size remains for the next segment and those that await deletion. In a large store, a
+   * download may hold one checkpoint and two of the longest intervals between checkpoints.
    */
   private long getMaxHeldBytes(long maxHistoryBytes) {
-    return maxHistoryBytes + Math.min(11 * config.maxHistoryBytes() / 4, quotaBytes / 3);
+    long heldBytes =
+        Math.max(11 * config.maxHistoryBytes() / 4, checkpoints.getLargestFileBytes() + dataBytes);
+    return maxHistoryBytes + Math.min(heldBytes, quotaBytes / 3);
   }
 }

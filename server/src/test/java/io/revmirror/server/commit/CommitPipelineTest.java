@@ -17,10 +17,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class CommitPipelineTest {
-  private final TestLeader leader =
-      new TestLeader(
-          new CommitConfig(
-              TestLeader.CONFIG.maxCommitBytes(), TestLeader.CONFIG.conflictWindowBytes(), 10_000));
+  private final TestLeader leader = new TestLeader(TestLeader.CONFIG);
   private final TestSession session = new TestSession(leader);
 
   @AfterEach
@@ -73,17 +70,16 @@ class CommitPipelineTest {
   }
 
   @Test
-  void marksCheckpointsByLogBytesAndCompactionOnRequest() {
-    for (int index = 0; index < 25; index++) {
-      session.beginTransaction().putRow("a", "v".repeat(1000)).expectCommit();
-    }
+  void marksCheckpointsAndCompactionsOnRequest() {
+    var _ = leader.getPipeline().proposeMark(BatchMark.CHECKPOINT);
+    session.beginTransaction().putRow("a", "v").expectCommit();
     var compaction = leader.getPipeline().proposeMark(BatchMark.COMPACTION);
     leader.commitAll();
 
-    assertThat(compaction.resultNow()).isEqualTo(26);
+    assertThat(compaction.resultNow()).isEqualTo(2);
     assertThat(leader.getMarks())
         .filteredOn(mark -> mark != BatchMark.NONE)
-        .containsExactly(BatchMark.CHECKPOINT, BatchMark.CHECKPOINT, BatchMark.COMPACTION);
+        .containsExactly(BatchMark.CHECKPOINT, BatchMark.COMPACTION);
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.revmirror.server.storage;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.revmirror.protocol.snapshot.HoldRequest;
 import java.io.IOException;
 import java.util.IntSummaryStatistics;
 import java.util.List;
@@ -29,6 +30,20 @@ class CheckpointPacingTest extends StorageTestBase {
     CompletableFuture<Void> second = node.startCheckpoint(false);
     scheduler.runForMillis(200);
     assertThat(second).isCompleted();
+  }
+
+  @Test
+  void downloadOfTheSameRevisionFromAnotherNodeEndsThePacing() throws IOException {
+    TestNode node = startNode(110);
+    scheduler.runForMillis(10_000);
+    CompletableFuture<Void> result = node.startCheckpoint(false);
+
+    node.storage
+        .getSnapshotService()
+        .handleRequest(node.createConnection(), 1, new HoldRequest(110, List.of()), () -> null);
+    scheduler.runForMillis(100);
+
+    assertThat(result).isCompleted();
   }
 
   @Test

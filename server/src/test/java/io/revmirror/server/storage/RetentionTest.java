@@ -88,7 +88,23 @@ class RetentionTest extends StorageTestBase {
   }
 
   @Test
+  void heldHistoryGrowsWithTheData() throws IOException {
+    TestNode node = startNode(300);
+    node.writeCheckpoint(false);
+    renewHold(node, 300);
+    node.commitThrough(450);
+
+    node.writeCheckpoint(false);
+
+    assertThat(isServed(node, 300)).isTrue();
+    TestConnection connection = node.createConnection();
+    node.subscribe(connection, 300);
+    assertThat(connection.getSentBatches()).isEqualTo(history.getBatches(300, 450));
+  }
+
+  @Test
   void holdCannotKeepMoreThanTheDiskBound() throws IOException {
+    history.limitKeyCount(10);
     TestNode node = startNode(10);
     node.writeCheckpoint(false);
     renewHold(node, 10);
@@ -104,6 +120,7 @@ class RetentionTest extends StorageTestBase {
 
   @Test
   void heldLogAndTheNextSegmentStayWithinFourTimesTheHistory() throws IOException {
+    history.limitKeyCount(10);
     long historyBytes = 8L * TestNode.SMALL_CONFIG.segmentBytes();
     TestNode node = startNode(TestNode.SMALL_CONFIG.withMaxHistoryBytes(historyBytes), 10);
     node.writeCheckpoint(false);

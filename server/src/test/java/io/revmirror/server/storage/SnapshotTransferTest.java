@@ -102,6 +102,21 @@ class SnapshotTransferTest extends StorageTestBase {
   }
 
   @Test
+  void idleLeaderServesUntilCommitsResume() {
+    leader.storage.getSnapshotService().setLogRate(0);
+    CompletableFuture<Engine> download = startDownload();
+    scheduler.runForMillis(1000);
+    leader.storage.getSnapshotService().setLogRate(1e6);
+    scheduler.runForMillis(10);
+    long idleBytes = getServedBytes(leader);
+
+    verifyDownload(download);
+
+    assertThat(idleBytes).isGreaterThan(BUDGET_BYTES_PER_SECOND / 2);
+    assertThat(getServedBytes(leader)).isEqualTo(idleBytes);
+  }
+
+  @Test
   void failsByNameWhenEverySourceIsGone() {
     CompletableFuture<Engine> download = startDownload();
     scheduler.runForMillis(1200);

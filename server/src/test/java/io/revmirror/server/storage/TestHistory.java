@@ -20,9 +20,15 @@ final class TestHistory {
 
   private final List<ChangeBatch> batches = new ArrayList<>();
   private final int valueBytes;
+  private long keyCount = Long.MAX_VALUE;
 
   TestHistory(int valueBytes) {
     this.valueBytes = valueBytes;
+  }
+
+  /** Makes the batches that do not exist yet overwrite {@code keyCount} keys in turn. */
+  void limitKeyCount(long keyCount) {
+    this.keyCount = keyCount;
   }
 
   static LogPosition getPosition(long index) {
@@ -72,7 +78,7 @@ final class TestHistory {
     new SplittableRandom(revision).nextBytes(value);
     return new ChangeBatchBuilder(revision - 1, getHistoryHash(revision - 1))
         .beginCommit(TransactionId.NONE)
-        .putRow(Keys.fromString(keyPrefix + revision), value, revision, 1)
+        .putRow(Keys.fromString(keyPrefix + revision % keyCount), value, revision, 1)
         .endCommit()
         .build();
   }

@@ -1,6 +1,7 @@
 package io.revmirror.systemtests.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.protocol.cluster.Hello;
@@ -13,6 +14,7 @@ import io.revmirror.testkit.SimulatedProcess;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -20,6 +22,7 @@ import java.util.stream.IntStream;
 final class ReloadStorm {
   private static final long FAULT_NANOS = SECONDS.toNanos(3600);
   private static final int HOST_COUNT = 4;
+  private static final double STALL_SHARE = 0.2;
 
   /** Gives downloads of about 750 MB, as 20 million records do. */
   private static final int REPETITION_COUNT = 150;
@@ -40,6 +43,19 @@ final class ReloadStorm {
     HOST_DOWNLINKS
   }
 
+  /** Delays that no queue causes, on all machines. */
+  enum Noise {
+    NONE,
+    /** Each packet takes up to 4 ms longer. */
+    JITTER,
+    /** Each machine stops for 3 ms on average, 20% of the time. */
+    SHORT_STALLS,
+    /** Each machine stops for 25 ms on average, 20% of the time. */
+    LONG_STALLS,
+    /** {@link #JITTER} and {@link #SHORT_STALLS}. */
+    JITTER_AND_STALLS
+  }
+
   /**
    * The p99 of transactions, and the share of the bottleneck that chunks got.
    *
@@ -58,6 +74,7 @@ final class ReloadStorm {
       SimulatedFleet fleet,
       int loaderCount,
       Bottleneck bottleneck,
+      Noise noise,
       double bytesPerSecond,
       int seconds) {
     ReloadStorm storm = new ReloadStorm(fleet);
@@ -67,6 +84,7 @@ final class ReloadStorm {
             .mapToObj(index -> new Machine("loader" + index, fleet.scheduler, fleet.network))
             .toList();
     double capacity = storm.limitLinks(bottleneck, bytesPerSecond);
+    storm.addNoise(noise);
     fleet.runInterval(3);
     double healthyMillis = fleet.getP99Millis();
     for (Machine loader : loaders) {
@@ -79,6 +97,30 @@ final class ReloadStorm {
     fleet.runInterval(seconds);
     return new Result(
         healthyMillis, onsetMillis, fleet.getP99Millis(), storm.receivedBytes / capacity / seconds);
+  }
+
+  private void addNoise(Noise noise) {
+    List<Machine> all = fleet.network.getMachines();
+    switch (noise) {
+      case NONE -> {}
+      case JITTER_AND_STALLS -> {
+        addNoise(Noise.JITTER);
+        addNoise(Noise.SHORT_STALLS);
+      }
+      case JITTER -> fleet.network.delayLinks(all, all, MILLISECONDS.toNanos(4), FAULT_NANOS);
+      case SHORT_STALLS -> all.forEach(machine -> repeatStall(machine, MILLISECONDS.toNanos(3)));
+      case LONG_STALLS -> all.forEach(machine -> repeatStall(machine, MILLISECONDS.toNanos(25)));
+    }
+  }
+
+  private void repeatStall(Machine machine, long meanNanos) {
+    RandomGenerator random = fleet.scheduler.getRandom();
+    long stallNanos = (long) (meanNanos * random.nextExponential());
+    if (machine.isRunning()) {
+      machine.getProcess().pauseFor(stallNanos);
+    }
+    long runNanos = (long) (meanNanos * (1 / STALL_SHARE - 1) * random.nextExponential());
+    fleet.scheduler.schedule(stallNanos + runNanos, () -> repeatStall(machine, meanNanos));
   }
 
   /** Returns the bytes per second that the followers can send together. */

@@ -14,7 +14,8 @@ class SnapshotCongestionTest {
       throws IOException {
     try (SimulatedFleet fleet =
         new SimulatedFleet(Long.getLong("fleet.seed", 0), 3, 8, 2_000_000)) {
-      ReloadStorm.Result result = ReloadStorm.measureStorm(fleet, 12, bottleneck, 150e6, 1);
+      ReloadStorm.Result result =
+          ReloadStorm.measureStorm(fleet, 12, bottleneck, ReloadStorm.Noise.NONE, 150e6, 1);
 
       assertThat(result.stormMillis()).isLessThan(2 * result.healthyMillis());
       assertThat(result.utilization()).isGreaterThan(0.8);
