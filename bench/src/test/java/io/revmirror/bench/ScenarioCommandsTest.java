@@ -42,7 +42,7 @@ class ScenarioCommandsTest {
   void fleetChecksTheAnswersOfPartialMirrors() throws IOException {
     JsonNode result =
         runScenario(
-            "fleet --rate 50 --seconds 2 --partial-mirrors 3 --partial-keyspaces 2 --partial-read-rate 200 --partial-rate 10");
+            "fleet --rate 50 --seconds 2 --partial-mirrors 3 --partial-keyspaces 2,1 --partial-read-rate 200 --partial-rate 10");
 
     assertThat(result.get("partial_mirrors").asInt()).isEqualTo(3);
     assertThat(result.get("partial_reads_per_second").asDouble()).isPositive();

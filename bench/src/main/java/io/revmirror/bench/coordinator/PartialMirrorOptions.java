@@ -2,6 +2,7 @@ package io.revmirror.bench.coordinator;
 
 import io.revmirror.bench.data.Keyspace;
 import io.revmirror.bench.worker.PartialMirrorSettings;
+import java.util.List;
 import picocli.CommandLine.Option;
 
 /** The options that add partial mirrors to a fleet. */
@@ -20,9 +21,11 @@ final class PartialMirrorOptions {
 
   @Option(
       names = "--partial-keyspaces",
+      split = ",",
       paramLabel = "N",
-      description = "Keyspaces of each partial mirror. The data set has 48, of about 2%% each.")
-  int keyspaceCount = 1;
+      description =
+          "Keyspaces of each partial mirror; the mirrors take a list's values in turn. The data set has 48, of about 2%% each.")
+  List<Integer> keyspaceCounts = List.of(1);
 
   @Option(
       names = "--partial-read-rate",
@@ -40,8 +43,7 @@ final class PartialMirrorOptions {
     boolean isValid =
         mirrorCount >= 0
             && mirrorsPerProcess >= 1
-            && keyspaceCount >= 1
-            && keyspaceCount <= Keyspace.COUNT
+            && keyspaceCounts.stream().allMatch(count -> count >= 1 && count <= Keyspace.COUNT)
             && readRate >= 0
             && transactionRate >= 0;
     if (!isValid) {
@@ -56,6 +58,6 @@ final class PartialMirrorOptions {
   }
 
   PartialMirrorSettings createSettings() {
-    return new PartialMirrorSettings(mirrorCount, keyspaceCount, readRate, transactionRate);
+    return new PartialMirrorSettings(mirrorCount, List.copyOf(keyspaceCounts), readRate, transactionRate);
   }
 }

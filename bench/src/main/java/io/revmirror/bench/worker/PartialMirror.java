@@ -42,7 +42,7 @@ public record PartialMirror(
         CONCURRENT_START_COUNT,
         index -> {
           List<Keyspace> keyspaces = new ArrayList<>();
-          for (int offset = 0; offset < settings.keyspaceCount(); offset++) {
+          for (int offset = 0; offset < settings.getKeyspaceCount(index); offset++) {
             keyspaces.add(allKeyspaces.get((index + offset) % allKeyspaces.size()));
           }
           long beginNanos = System.nanoTime();
