@@ -34,6 +34,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +73,10 @@ public final class ClusterConnections {
   private final List<Runnable> changeHandlers = new ArrayList<>();
   private final List<BiConsumer<RpcConnection, Message>> pushHandlers = new ArrayList<>();
 
+
+  /** The configured links and then the discovered ones. It is replaced, so loops may change it. */
+  private List<NodeLink> allLinks;
+
   private List<NodeLink> connectedLinks = List.of();
 
   /** As the last leader listed them, without replicas. */
@@ -104,6 +109,7 @@ public final class ClusterConnections {
     verifier = new LeaderVerifier(context.getConfig().processHistory(), this::onLinkChanged);
     replicaSelector = new ReplicaSelector(context);
     configuredLinks = selector.endpoints().stream().map(this::createLink).toList();
+    allLinks = configuredLinks;
     context.addComponent(this::onTick, this::onClose);
   }
 
@@ -117,10 +123,7 @@ public final class ClusterConnections {
     acceptedTerm = previous.acceptedTerm;
     acceptedLeaderId = previous.acceptedLeaderId;
     discoveryDeadlineNanos = context.getNanoTime() + DISCOVERY_TIMEOUT_NANOS;
-    previous
-        .discoveredLinks
-        .keySet()
-        .forEach(endpoint -> discoveredLinks.put(endpoint, createLink(endpoint)));
+    previous.discoveredLinks.keySet().forEach(this::addDiscoveredLink);
   }
 
   /** Calls {@code handler} after any change of connections, leader or cluster id. */
@@ -397,6 +400,7 @@ public final class ClusterConnections {
     problem = leader == null ? String.valueOf(createNoQuorumFailure().getMessage()) : "";
   }
 
+  /** It runs in every client twenty times a second with cold caches, so it avoids streams. */
   private void onTick() {
     leaderlessTicks = leader == null ? leaderlessTicks + 1 : 0;
     // Another client of this process may have seen a revision that the leader contradicts.
@@ -404,21 +408,24 @@ public final class ClusterConnections {
       onLinkChanged();
     }
     publishProblem();
-    boolean isDisputed =
-        connectedLinks.stream().anyMatch(link -> link.getTopology().leaderId() == 0);
-    streamLinks().toList().forEach(link -> link.checkLiveness(clusterId, isDisputed));
-    if (isLeaderConfirmed != connectedLinks.stream().anyMatch(NodeLink::confirmsLeader)) {
+    boolean isDisputed = hasConnectedLink(link -> link.getTopology().leaderId() == 0);
+    for (NodeLink link : allLinks) {
+      link.checkLiveness(clusterId, isDisputed);
+    }
+    if (isLeaderConfirmed != hasConnectedLink(NodeLink::confirmsLeader)) {
       onLinkChanged();
     }
     if (hasReplicas) {
-      replicaSelector.updateDistances(streamLinks().toList(), connectedLinks);
+      replicaSelector.updateDistances(allLinks, connectedLinks);
       if (2 * leaderlessTicks * ClientContext.TICK_NANOS > MAX_FAILOVER_NANOS) {
         discoveredLinks.values().forEach(NodeLink::markNeeded);
       }
       replicaSelector.parkUnneededLinks(
           discoveredLinks.values().stream().filter(NodeLink::isReplica).toList(), connectedLinks);
     }
-    streamLinks().forEach(NodeLink::dialIfDue);
+    for (NodeLink link : allLinks) {
+      link.dialIfDue();
+    }
     if (++tickCount % KEEPALIVE_INTERVAL_TICKS == 0) {
       // A node that lost power has left a half-open connection, which only a write reveals.
       streamLinks()
@@ -437,6 +444,15 @@ public final class ClusterConnections {
     } else {
       checkLeaders();
     }
+  }
+
+  private boolean hasConnectedLink(Predicate<NodeLink> condition) {
+    for (NodeLink link : connectedLinks) {
+      if (condition.test(link)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void onClose() {
@@ -467,9 +483,9 @@ public final class ClusterConnections {
     connectedLinks = streamConnectedLinks().toList();
     hasReplicas |= topology != null && topology.members().stream().anyMatch(Member::isReplica);
     if (hasReplicas) {
-      replicaSelector.updateDistances(streamLinks().toList(), connectedLinks);
+      replicaSelector.updateDistances(allLinks, connectedLinks);
     }
-    isLeaderConfirmed = connectedLinks.stream().anyMatch(NodeLink::confirmsLeader);
+    isLeaderConfirmed = hasConnectedLink(NodeLink::confirmsLeader);
     leader = topology != null && isLeaderConfirmed ? findLeader(topology) : null;
     if (leader != null) {
       leaderlessTicks = 0;
@@ -568,13 +584,19 @@ public final class ClusterConnections {
 
   /** Another cluster is checked only for want of a leader, since it may be a successor. */
   private void checkLeaders() {
-    for (RpcConnection connection : streamConnections().toList()) {
+    for (NodeLink link : allLinks) {
+      if (link.getClusterId() == null) {
+        continue;
+      }
+      RpcConnection connection = link.getConnection();
       Topology topology = connection.getTopology();
       boolean isOwnCluster = isOwnCluster(connection);
-      if (isOwnCluster
-          ? topology.term() > acceptedTerm
-              || topology.leaderId() == connection.getWelcome().nodeId()
-          : leader == null) {
+      boolean needsCheck =
+          isOwnCluster
+              ? topology.term() > acceptedTerm
+                  || topology.leaderId() == connection.getWelcome().nodeId()
+              : leader == null;
+      if (needsCheck && !isRevoked(connection)) {
         verifier.checkLeader(connection, isOwnCluster);
       }
     }
@@ -669,6 +691,7 @@ public final class ClusterConnections {
     for (NodeLink link : List.copyOf(discoveredLinks.values())) {
       if (isFromLeader && !endpoints.contains(link.getEndpoint())) {
         discoveredLinks.remove(link.getEndpoint());
+        updateAllLinks();
         link.close();
       }
     }
@@ -676,7 +699,17 @@ public final class ClusterConnections {
   }
 
   private void dialMember(Endpoint endpoint) {
-    discoveredLinks.computeIfAbsent(endpoint, this::createLink).dialIfDue();
+    addDiscoveredLink(endpoint).dialIfDue();
+  }
+
+  private NodeLink addDiscoveredLink(Endpoint endpoint) {
+    NodeLink link = discoveredLinks.computeIfAbsent(endpoint, this::createLink);
+    updateAllLinks();
+    return link;
+  }
+
+  private void updateAllLinks() {
+    allLinks = Stream.concat(configuredLinks.stream(), discoveredLinks.values().stream()).toList();
   }
 
   /** Nodes may spell one member's endpoint differently, so a working link is kept. */
@@ -719,7 +752,7 @@ public final class ClusterConnections {
   }
 
   private Stream<NodeLink> streamLinks() {
-    return Stream.concat(configuredLinks.stream(), discoveredLinks.values().stream());
+    return allLinks.stream();
   }
 
   private Stream<RpcConnection> streamConnections() {

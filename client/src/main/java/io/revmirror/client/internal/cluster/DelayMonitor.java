@@ -73,6 +73,7 @@ public final class DelayMonitor {
   private final TokenBucket extraRounds;
   private final TokenBucket moves;
   private boolean isRoundRequested;
+  private boolean hasNewSamples;
   private long tickCount;
   private long idleSlots = IDLE_TIMEOUT_SLOTS;
   private long slotsUntilRound;
@@ -122,17 +123,22 @@ public final class DelayMonitor {
 
   /**
    * Returns a follower that ranks above {@code current} and has been measured as fast, and charges
-   * the move to the budget. Leaving the leader or a failing node is free.
+   * the move to the budget. Leaving the leader or a failing node is free; any other move is considered once for each round.
    */
   public Optional<NodeLink> claimReplacement(NodeLink current) {
     long nowNanos = context.getNanoTime();
+    boolean isFree = !NodeRanking.isUsableFollower(current, nowNanos);
+    if (!isFree && !hasNewSamples) {
+      return Optional.empty();
+    }
+    hasNewSamples = false;
     return listFollowers().stream()
         .takeWhile(link -> !isCurrent(link))
         .filter(link -> link.getRoundTrips().isFull() && !link.isSlow())
         .findFirst()
         .filter(
             link ->
-                !NodeRanking.isUsableFollower(current, nowNanos)
+                isFree
                     || moves.tryTakeToken(
                         NodeRanking.isInSameTier(link, current, nowNanos) ? RESERVED_MOVE_COUNT : 0,
                         nowNanos));
@@ -195,6 +201,7 @@ public final class DelayMonitor {
     if (context.hasPassed(round.endNanos + TIMER_MARGIN_NANOS)) {
       return; // This process was paused, perhaps between two answers.
     }
+    hasNewSamples = true;
     for (NodeLink link : round.links) {
       link.getRoundTrips().addSample(round.roundTripsNanos.getOrDefault(link, UNANSWERED_NANOS));
       if (!link.getRoundTrips().isFull()

@@ -111,6 +111,9 @@ public final class NodeLink implements RpcListener {
   /** Whether the endpoint led to another cluster or member than it should. */
   private boolean isMisdirected;
 
+  /** Whether the node's topology has this endpoint for another member. */
+  private boolean isListedForOtherNode;
+
   private boolean isClosed;
   private boolean hasLoggedDenial;
   private long backoffNanos;
@@ -353,9 +356,7 @@ public final class NodeLink implements RpcListener {
       return;
     }
     isMisdirected =
-        !getConnection().getWelcome().clusterId().equals(expectedClusterId)
-            || topology.members().stream()
-                .anyMatch(member -> member.endpoint().equals(endpoint) && member.id() != nodeId);
+        isListedForOtherNode || !getConnection().getWelcome().clusterId().equals(expectedClusterId);
     receiveTimer.countTick();
     disputedTicks =
         isLeaderDisputed && topology.leaderId() != 0 && receiveTimer.isIdle()
@@ -411,7 +412,7 @@ public final class NodeLink implements RpcListener {
   private boolean isConnectionUnusable() {
     return connection == null
         || isSilent()
-        || topologyDeadlineNanos.stream().anyMatch(context::hasPassed)
+        || (topologyDeadlineNanos.isPresent() && context.hasPassed(topologyDeadlineNanos.getAsLong()))
         || !getCertificate().equals(dialedCertificate);
   }
 
@@ -476,6 +477,9 @@ public final class NodeLink implements RpcListener {
   private void setTopology(Topology reported) {
     topology = reported;
     isReplica = reported.isReplica(nodeId);
+    isListedForOtherNode =
+        reported.members().stream()
+            .anyMatch(member -> member.endpoint().equals(endpoint) && member.id() != nodeId);
     disputedTicks = 0;
     topologyDeadlineNanos = OptionalLong.empty();
   }
