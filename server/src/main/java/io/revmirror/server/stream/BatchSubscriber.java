@@ -33,6 +33,11 @@ public interface BatchSubscriber {
     return deliveredRevision;
   }
 
+  /** Returns whether the receiver's cost is that of waking up rather than that of its batches. */
+  default boolean isDominatedByWakeUps() {
+    return false;
+  }
+
   /**
    * Ends a run of {@link #onBatch} calls, possibly of none.
    *

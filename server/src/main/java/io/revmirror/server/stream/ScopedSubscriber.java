@@ -5,6 +5,7 @@ import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ScopedChain;
 import io.revmirror.engine.model.Scope;
 import io.revmirror.protocol.Failure;
+import io.revmirror.protocol.commit.MirrorProgress;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.stream.BatchFrame;
 import io.revmirror.protocol.stream.CompressedBatchFrame;
@@ -34,6 +35,9 @@ final class ScopedSubscriber implements BatchSubscriber {
 
   /** The node's keyspaces when they last included the scope. */
   private @Nullable Scope checkedKeyspaces;
+
+  /** The mirror reports a large batch to the leader, which would take its delay for lag. */
+  private boolean isLastChangeLarge;
 
   private boolean hasFailed;
 
@@ -96,6 +100,11 @@ final class ScopedSubscriber implements BatchSubscriber {
   }
 
   @Override
+  public boolean isDominatedByWakeUps() {
+    return !isLastChangeLarge;
+  }
+
+  @Override
   public void endDelivery(boolean needsRevision) {
     if (needsRevision && isWritable()) {
       chain.advanceOutput();
@@ -111,6 +120,9 @@ final class ScopedSubscriber implements BatchSubscriber {
   }
 
   private void sendBatch(ChangeBatch batch) {
+    if (batch.hasCommits()) {
+      isLastChangeLarge = batch.getBytes().length >= MirrorProgress.MIN_BATCH_BYTES;
+    }
     if (compressor == null) {
       connection.send(Connection.PUSH_REQUEST_ID, new BatchFrame(batch));
     } else if (batch.getBytes().length >= MIN_COMPRESSED_BYTES) {

@@ -106,11 +106,11 @@ final class SubscriberGroup {
     for (Subscription subscription : subscriptions) {
       subscription.resumeIfAwaited(lastLargeRevision);
     }
-    long cutoffNanos = feed.getNanoTime() - intervalNanos;
+    long nowNanos = feed.getNanoTime();
     boolean isCoalescing = false;
     long awaitedRevision = Long.MAX_VALUE;
     for (Subscription subscription : subscriptions) {
-      isCoalescing |= !subscription.tryResumeIfIdleSince(cutoffNanos);
+      isCoalescing |= !subscription.tryResumeIfDue(intervalNanos, nowNanos);
       awaitedRevision = Math.min(awaitedRevision, subscription.findDemandAfter(feedRevision));
     }
     if (!isTimerPending && (isCoalescing || feedRevision != timerRevision)) {

@@ -34,11 +34,21 @@ public final class Subscription {
   /** Below the time after which a mirror leaves a silent node. */
   private static final long MAX_BUDGET_DELAY_NANOS = MILLISECONDS.toNanos(100);
 
+  /**
+   * The coalescing interval of a partial mirror that only reads. It is half the interval of probes,
+   * whose replies bring the pending changes too. See journal/wide-fleet.md.
+   */
+  private static final long READER_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+
+  /** A subscriber with two commits in this time is no reader: its lag would cause conflicts. */
+  private static final long WRITER_TIMEOUT_NANOS = MILLISECONDS.toNanos(1000);
+
   private record PreparedBatches(List<ChangeBatch> batches, int chargedBytes) {}
 
   private final ChangeFeed feed;
   private final SubscriberGroup group;
   private final BatchSubscriber subscriber;
+  private final boolean isScoped;
 
   /** The subscriber's identity, unless it may learn when other identities commit. */
   private final @Nullable String requiredAuthor;
@@ -51,7 +61,14 @@ public final class Subscription {
   private LongConsumer deliveryListener = _ -> {};
   private long revision;
   private long deliveryNanos;
+
+  /** Of the last delivery that was more than an advance. */
+  private long changeDeliveryNanos;
+
+  // Written by the core loop.
   private volatile long ownRevision;
+  private volatile long previousOwnCommitNanos;
+  private long ownCommitNanos;
 
   // The highest and the second highest revision that the subscriber has demanded.
   private long awaitedRevision;
@@ -74,7 +91,11 @@ public final class Subscription {
     this.group = group;
     this.revision = afterRevision;
     this.subscriber = subscriber;
+    isScoped = !subscriber.getScope().isAll();
     deliveryNanos = feed.getNanoTime();
+    changeDeliveryNanos = deliveryNanos - READER_INTERVAL_NANOS;
+    ownCommitNanos = deliveryNanos - WRITER_TIMEOUT_NANOS;
+    previousOwnCommitNanos = ownCommitNanos;
   }
 
   /** Delivers what is available. Call it when the subscriber has become writable again. */
@@ -103,6 +124,7 @@ public final class Subscription {
         subscriber.onBatch(batch);
       }
     }
+    boolean hasSentChanges = getSentRevision() > initialSentRevision;
     // A subscriber that catches up from the log must see progress, or it leaves this node.
     subscriber.endDelivery(
         !closed && (hasLogBatches || getSentRevision() < Math.max(awaitedRevision, ownRevision)));
@@ -111,6 +133,7 @@ public final class Subscription {
     }
     if (getSentRevision() > initialSentRevision) {
       deliveryNanos = feed.getNanoTime();
+      changeDeliveryNanos = hasSentChanges ? deliveryNanos : changeDeliveryNanos;
       deliveryListener.accept(getSentRevision());
     }
     if (revision >= feedRevision) {
@@ -156,6 +179,10 @@ public final class Subscription {
             .filter(origin -> origin.identity().equals(requiredAuthor))
             .isPresent()) {
       ownRevision = commit.getRevision();
+      if (isScoped) {
+        previousOwnCommitNanos = ownCommitNanos;
+        ownCommitNanos = feed.getNanoTime();
+      }
       group.scheduleDelivery();
     }
   }
@@ -170,9 +197,10 @@ public final class Subscription {
     }
   }
 
-  /** Returns false if batches have to wait because of a delivery after {@code cutoffNanos}. */
-  boolean tryResumeIfIdleSince(long cutoffNanos) {
-    if (deliveryNanos - cutoffNanos > 0) {
+  /** Returns false if batches have to wait because of a recent delivery. */
+  boolean tryResumeIfDue(long intervalNanos, long nowNanos) {
+    if (nowNanos - deliveryNanos < intervalNanos
+        || (nowNanos - changeDeliveryNanos < READER_INTERVAL_NANOS && isReader(nowNanos))) {
       return revision >= feed.getRevision();
     }
     resume();
@@ -196,6 +224,11 @@ public final class Subscription {
     releaseExtent();
     group.removeSubscription(this);
     feed.getSessions().removeSubscription(awaitedSessionId, this);
+  }
+
+  private boolean isReader(long nowNanos) {
+    return subscriber.isDominatedByWakeUps()
+        && nowNanos - previousOwnCommitNanos >= WRITER_TIMEOUT_NANOS;
   }
 
   private long getSentRevision() {

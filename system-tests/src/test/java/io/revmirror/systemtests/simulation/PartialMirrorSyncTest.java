@@ -111,6 +111,31 @@ class PartialMirrorSyncTest extends RecoveryFixture {
   }
 
   @Test
+  void busyKeyspaceWakesAMirrorOftenOnlyWhileItCommits() {
+    Mirror mirror = connectMirror(machine, List.of("a/"));
+    Runnable otherWrite = () -> putRow("a/1", "value");
+
+    // Twenty intervals a second, and the replies to ten probes.
+    assertThat(countDeliveriesInOneSecond(mirror, otherWrite)).isBetween(18, 30);
+
+    List.of("a/2", "a/3").forEach(key -> runOnMirror(() -> mirror.put(ROWS, key, "value")));
+    assertThat(countDeliveriesInOneSecond(mirror, otherWrite)).isGreaterThan(100);
+    assertThat(countDeliveriesInOneSecond(mirror, otherWrite)).isBetween(18, 30);
+  }
+
+  @Test
+  void rareChangeIsNotCoalesced() {
+    Mirror mirror = connectMirror(machine, List.of("a/"));
+
+    for (int count = 0; count < 20; count++) {
+      fleet.scheduler.runFor(MILLISECONDS.toNanos(61));
+      long revision = putRow("a/1", "value");
+      fleet.scheduler.runFor(MILLISECONDS.toNanos(8));
+      assertThat(mirror.getStatistics().revision()).isEqualTo(revision);
+    }
+  }
+
+  @Test
   void callsThatNeedARevisionOfOtherKeysDoNotWaitForAProbe() {
     Mirror mirror = connectMirror(machine, List.of("a/"));
     runOnMirror(() -> mirror.put(ROWS, "a/1", "opens the session"));
@@ -239,6 +264,18 @@ class PartialMirrorSyncTest extends RecoveryFixture {
 
   private long putRow(String key, String value) {
     return runTask(() -> writer.put(ROWS, key, value).revision());
+  }
+
+  /** Repeats {@code write}, and counts the repetitions in which the revision has advanced. */
+  private int countDeliveriesInOneSecond(Mirror mirror, Runnable write) {
+    long endNanos = fleet.scheduler.getNowNanos() + SECONDS.toNanos(1);
+    int deliveryCount = 0;
+    while (fleet.scheduler.getNowNanos() < endNanos) {
+      long previousRevision = mirror.getStatistics().revision();
+      write.run();
+      deliveryCount += mirror.getStatistics().revision() > previousRevision ? 1 : 0;
+    }
+    return deliveryCount;
   }
 
   private void assertPrompt(String callName, Supplier<?> call) {
