@@ -1,10 +1,16 @@
 package io.revmirror.engine.snapshot;
 
+import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.util.Native;
 
 /** The native code that compresses snapshots and streams. */
 public final class ZstdLibrary {
   private ZstdLibrary() {}
+
+  /** Links the library's functions, which takes a new JVM 0.2 s in its first decompression. */
+  public static void linkFunctions() {
+    new ZstdDecompressCtx().close();
+  }
 
   /**
    * Loads the library, so that a process fails at its start and not at its first snapshot.

@@ -13,6 +13,7 @@ import io.revmirror.engine.Engine;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.model.Scope;
 import io.revmirror.engine.snapshot.SnapshotManifest;
+import io.revmirror.engine.snapshot.ZstdLibrary;
 import io.revmirror.engine.store.OffHeapEngine;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.runtime.Environment;
@@ -74,6 +75,9 @@ final class EngineLoader {
                 environment, options.peerEndpoint(), spoolDirectory, cluster::findPeerRefusal);
     int workerCount = Math.min(MAX_WORKER_COUNT, environment.getProcessorCount());
     workers = environment.createWorkerPool("revmirror-load", workerCount);
+    if (context.ownsEnvironment()) {
+      workers.execute(ZstdLibrary::linkFunctions); // While the loop connects.
+    }
     cache =
         cacheDirectory == null
             ? null
