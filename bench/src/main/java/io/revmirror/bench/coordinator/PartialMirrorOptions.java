@@ -58,6 +58,7 @@ final class PartialMirrorOptions {
   }
 
   PartialMirrorSettings createSettings() {
-    return new PartialMirrorSettings(mirrorCount, List.copyOf(keyspaceCounts), readRate, transactionRate);
+    return new PartialMirrorSettings(
+        mirrorCount, List.copyOf(keyspaceCounts), readRate, transactionRate);
   }
 }

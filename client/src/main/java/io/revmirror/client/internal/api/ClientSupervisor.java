@@ -28,7 +28,9 @@ final class ClientSupervisor {
   /** A mirror that loads for this many checks has the time to link its commit path meanwhile. */
   private static final int SLOW_LOAD_CHECKS = 2;
 
-  /** A partial mirror usually serves within 2 s, which linking would extend by 0.8 s on two cores. */
+  /**
+   * A partial mirror usually serves within 2 s, which linking would extend by 0.8 s on two cores.
+   */
   private static final int SLOW_PARTIAL_LOAD_CHECKS = 12;
 
   /** The full warm-up begins this many checks after the first commit. */
@@ -130,7 +132,8 @@ final class ClientSupervisor {
         startWarmUp(Goal.COMPILED);
       }
     } else if (sync.getStatistics().state() == MirrorState.STARTING
-        && ++loadingCheckCount >= (sync.getScope().isAll() ? SLOW_LOAD_CHECKS : SLOW_PARTIAL_LOAD_CHECKS)) {
+        && ++loadingCheckCount
+            >= (sync.getScope().isAll() ? SLOW_LOAD_CHECKS : SLOW_PARTIAL_LOAD_CHECKS)) {
       startWarmUp(Goal.LINKED);
     }
   }

@@ -73,7 +73,6 @@ public final class ClusterConnections {
   private final List<Runnable> changeHandlers = new ArrayList<>();
   private final List<BiConsumer<RpcConnection, Message>> pushHandlers = new ArrayList<>();
 
-
   /** The configured links and then the discovered ones. It is replaced, so loops may change it. */
   private List<NodeLink> allLinks;
 

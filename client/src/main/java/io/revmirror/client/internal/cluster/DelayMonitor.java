@@ -123,7 +123,8 @@ public final class DelayMonitor {
 
   /**
    * Returns a follower that ranks above {@code current} and has been measured as fast, and charges
-   * the move to the budget. Leaving the leader or a failing node is free; any other move is considered once for each round.
+   * the move to the budget. Leaving the leader or a failing node is free; any other move is
+   * considered once for each round.
    */
   public Optional<NodeLink> claimReplacement(NodeLink current) {
     long nowNanos = context.getNanoTime();

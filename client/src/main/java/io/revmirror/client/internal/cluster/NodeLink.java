@@ -412,7 +412,8 @@ public final class NodeLink implements RpcListener {
   private boolean isConnectionUnusable() {
     return connection == null
         || isSilent()
-        || (topologyDeadlineNanos.isPresent() && context.hasPassed(topologyDeadlineNanos.getAsLong()))
+        || (topologyDeadlineNanos.isPresent()
+            && context.hasPassed(topologyDeadlineNanos.getAsLong()))
         || !getCertificate().equals(dialedCertificate);
   }
 
