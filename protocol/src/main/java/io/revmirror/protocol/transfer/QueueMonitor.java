@@ -16,6 +16,11 @@ import java.util.function.LongSupplier;
  * Reports to budgets the queueing delay that all round trips of the last 30 ms had, above the usual
  * round trip of their path. Targets take turns, so one slow target is no congestion. Thread-safe.
  *
+ * <p>Busy machines delay round trips too, at any rate of sending. Such noise differs from one round
+ * trip to the next, whereas a queue delays them alike, and a queue of ours is empty after each
+ * decrease. A delay is therefore reported only if it exceeds what the recent spread of round trips
+ * explains, above their recent low values. See journal/snapshot-congestion-control.md.
+ *
  * @param <T> the far end of a path
  */
 public final class QueueMonitor<T> {
@@ -25,6 +30,12 @@ public final class QueueMonitor<T> {
   private static final int BASELINE_SAMPLE_COUNT = 256;
 
   private static final double TOLERATED_RATIO = 1.25;
+
+  private static final int NOISE_SAMPLE_COUNT = 128;
+  private static final int NOISE_FLOOR_PERCENT = 10;
+
+  /** The tolerated spreads times the samples in the filter: the least of fewer varies more. */
+  private static final int SPREAD_FACTOR_TIMES_SAMPLE_COUNT = 12;
 
   /** A target that is silent for longer has stopped. */
   private static final long PING_TIMEOUT_NANOS = SECONDS.toNanos(2);
@@ -39,14 +50,22 @@ public final class QueueMonitor<T> {
   private final long intervalNanos;
   private final List<BandwidthBudget> budgets;
   private final SequencedMap<T, Path> paths = new LinkedHashMap<>();
+  private final int filterSampleCount;
+
+  // The round trips above their baselines: in the filter, and for longer.
   private final RecentLatencies queueDelays;
+  private final RecentLatencies pastDelays = new RecentLatencies(2 * NOISE_SAMPLE_COUNT);
+
+  /** The median less the minimum of {@link #queueDelays}, after each sample. */
+  private final RecentLatencies spreads = new RecentLatencies(NOISE_SAMPLE_COUNT);
 
   /** {@code intervalNanos} is the time between round trips while a budget is in use. */
   public QueueMonitor(LongSupplier nanoClock, long intervalNanos, BandwidthBudget... budgets) {
     this.nanoClock = nanoClock;
     this.intervalNanos = intervalNanos;
     this.budgets = List.of(budgets);
-    queueDelays = new RecentLatencies(Math.toIntExact(FILTER_NANOS / intervalNanos));
+    filterSampleCount = Math.toIntExact(FILTER_NANOS / intervalNanos);
+    queueDelays = new RecentLatencies(filterSampleCount);
   }
 
   /** Passes one target after another to {@code pingSender}, until {@code loop} is closed. */
@@ -98,16 +117,31 @@ public final class QueueMonitor<T> {
               isIdle() ? PingTimer.MAX_NANOS : path.baselineNanos,
               path.roundTrips.getPercentileNanos(0),
               path.roundTrips.getMedianNanos());
-      queueDelays.addSample(roundTripNanos - (long) (TOLERATED_RATIO * path.baselineNanos));
-      budgets.forEach(budget -> budget.recordQueueDelay(queueDelays.getPercentileNanos(0)));
+      addDelay(roundTripNanos - (long) (TOLERATED_RATIO * path.baselineNanos));
     }
   }
 
-  /** Returns the least recent round trip, or 0 if a path has none. */
+  /** Returns the least recent round trip plus the noise. A path without any counts as 0. */
   synchronized long getRoundTripNanos() {
-    return paths.values().stream()
-        .mapToLong(path -> path.roundTrips.getPercentileNanos(0))
-        .min()
-        .orElse(0);
+    return estimateNoiseNanos()
+        + paths.values().stream()
+            .mapToLong(path -> path.roundTrips.getPercentileNanos(0))
+            .min()
+            .orElse(0);
+  }
+
+  private void addDelay(long delayNanos) {
+    queueDelays.addSample(delayNanos);
+    pastDelays.addSample(delayNanos);
+    long minDelayNanos = queueDelays.getPercentileNanos(0);
+    spreads.addSample(queueDelays.getMedianNanos() - minDelayNanos);
+    if (minDelayNanos > estimateNoiseNanos()) {
+      budgets.forEach(budget -> budget.recordQueueDelay(minDelayNanos));
+    }
+  }
+
+  private long estimateNoiseNanos() {
+    return Math.max(0, pastDelays.getPercentileNanos(NOISE_FLOOR_PERCENT))
+        + spreads.getMedianNanos() * SPREAD_FACTOR_TIMES_SAMPLE_COUNT / filterSampleCount;
   }
 }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One sender on a link with a queue, whose round trips vary like those between cloud machines. */
 class BandwidthBudgetTest {
@@ -19,6 +21,7 @@ class BandwidthBudgetTest {
       new QueueMonitor<>(() -> nowNanos, STEPS_PER_SAMPLE * STEP_NANOS, budget);
   private double linkBytesPerSecond = 215e6;
   private long pathNanos = 1_500_000;
+  private double meanJitterNanos = 1e6;
   private long busyUntilNanos;
   private long maxQueueNanos;
 
@@ -31,6 +34,27 @@ class BandwidthBudgetTest {
     measureRate(3);
     assertThat(measureRate(120)).isGreaterThan(0.85 * linkBytesPerSecond);
     assertThat(maxQueueNanos).isLessThan(8_000_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 3", "0, 8", "3, 1", "5, 5"})
+  void fillsTheLinkWhenBusyMachinesDelayTheRoundTrips(int addedMillis, int meanJitterMillis) {
+    measureRate(3);
+    pathNanos += addedMillis * 1_000_000L;
+    meanJitterNanos = meanJitterMillis * 1e6;
+    measureRate(5);
+    assertThat(measureRate(20)).isGreaterThan(0.75 * linkBytesPerSecond);
+    assertThat(maxQueueNanos).isLessThan((8 + 6 * meanJitterMillis) * 1_000_000L);
+  }
+
+  @Test
+  void keepsTheQueueShortAgainOnceTheJitterHasEnded() {
+    meanJitterNanos = 8e6;
+    measureRate(10);
+    meanJitterNanos = 1e6;
+    measureRate(3);
+    assertThat(measureRate(10)).isGreaterThan(0.85 * linkBytesPerSecond);
+    assertThat(maxQueueNanos).isLessThan(10_000_000);
   }
 
   @Test
@@ -73,7 +97,7 @@ class BandwidthBudgetTest {
       maxQueueNanos = Math.max(maxQueueNanos, queueNanos);
       if (step % STEPS_PER_SAMPLE == 0) {
         monitor.addRoundTrip(
-            "peer", pathNanos + queueNanos + (long) (1e6 * random.nextExponential()));
+            "peer", pathNanos + queueNanos + (long) (meanJitterNanos * random.nextExponential()));
       }
       if (budget.pollDelayNanos() == 0) {
         budget.chargeBytes(CHUNK_BYTES);

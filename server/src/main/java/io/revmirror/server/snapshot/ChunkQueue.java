@@ -23,7 +23,10 @@ import org.slf4j.LoggerFactory;
  */
 final class ChunkQueue {
   private static final int MAX_QUEUE_LENGTH = 16_384;
-  private static final int MAX_ACTIVE_READS = 2;
+
+  /** Enough to fill a link although each read waits for two threads. Fewer than the readers. */
+  private static final int MAX_ACTIVE_READS = 4;
+
   private static final long MAX_WAIT_NANOS = SECONDS.toNanos(2);
   private static final long STALL_NANOS = SECONDS.toNanos(5);
 

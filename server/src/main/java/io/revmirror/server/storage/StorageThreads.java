@@ -20,7 +20,7 @@ record StorageThreads(
     WorkerPool readers,
     WorkerPool checkpointWriter,
     WorkerPool background) {
-  private static final int READER_COUNT = 3;
+  private static final int READER_COUNT = 6;
 
   static StorageThreads start(Environment environment) {
     return new StorageThreads(

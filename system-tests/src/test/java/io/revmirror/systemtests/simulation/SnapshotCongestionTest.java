@@ -4,21 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Downloads beside transactions on links of 150 MB/s, in simulated time. */
 class SnapshotCongestionTest {
   @ParameterizedTest
-  @EnumSource
-  void chunksFillTheLinkWithoutDoublingTheTransactionLatency(ReloadStorm.Bottleneck bottleneck)
+  @CsvSource({
+    "NODE_UPLINKS, NONE, 0.8",
+    "SHARED_DOWNLINK, NONE, 0.8",
+    "HOST_DOWNLINKS, NONE, 0.8",
+    "NODE_UPLINKS, JITTER, 0.4"
+  })
+  void chunksFillTheLinkWithoutDoublingTheTransactionLatency(
+      ReloadStorm.Bottleneck bottleneck, ReloadStorm.Noise noise, double minUtilization)
       throws IOException {
     try (SimulatedFleet fleet =
         new SimulatedFleet(Long.getLong("fleet.seed", 0), 3, 8, 2_000_000)) {
-      ReloadStorm.Result result =
-          ReloadStorm.measureStorm(fleet, 12, bottleneck, ReloadStorm.Noise.NONE, 150e6, 1);
+      ReloadStorm.Result result = ReloadStorm.measureStorm(fleet, 12, bottleneck, noise, 150e6, 1);
 
       assertThat(result.stormMillis()).isLessThan(2 * result.healthyMillis());
-      assertThat(result.utilization()).isGreaterThan(0.8);
+      assertThat(result.utilization()).isGreaterThan(minUtilization);
     }
   }
 }
