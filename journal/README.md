@@ -73,6 +73,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [commit-cost](commit-cost.md): Scan JSON without Jackson where possible, reuse buffers, and keep batches short-lived.
 - [flat-commit](flat-commit.md): Record commits in the conflict window on acceptance, and validate hashes and bytes that the client loops prepare.
 - [updates-at-the-leader](updates-at-the-leader.md): Turn patches and set updates into puts on the leader, and compare JSON by value.
+- [value-compression](value-compression.md): Code the values of a mirror with learned symbol tables, and keep them coded in its cache directory.
 - [one-commit-decision](one-commit-decision.md): One `Committer` decides every write, and transactions and requests have explicit states.
 - [garbage-collector](garbage-collector.md): Nodes use G1 without pretouching.
 - [synchronized-stalls](synchronized-stalls.md): Replicas stagger their periodic work; compiler options in nodes and a warm-up in mirrors did not pay.

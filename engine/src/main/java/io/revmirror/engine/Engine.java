@@ -1,8 +1,10 @@
 package io.revmirror.engine;
 
 import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.compress.CompressionPolicy;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
@@ -44,6 +46,12 @@ public interface Engine extends AutoCloseable {
    * prefixes for each row change. It must precede the first batch.
    */
   void trackKeyspaces();
+
+  /**
+   * Compresses the values that are written from now on, with symbol tables that are trained on
+   * {@code trainingExecutor}. This affects nothing but memory and speed.
+   */
+  void compressValues(CompressionPolicy policy, Executor trainingExecutor);
 
   /** Makes the applied state visible to new views, and reclaims memory in proportion. */
   void publish();

@@ -69,6 +69,27 @@ class ConcurrentReadTest {
   }
 
   @Test
+  void viewsAreExactWhileSymbolTablesAreReplacedAndEvicted() throws Exception {
+    DriftingHistory history = new DriftingHistory(1);
+    AtomicInteger droppedTableCount = new AtomicInteger();
+    try (ExecutorService trainer = Executors.newSingleThreadExecutor();
+        Engine engine = OffHeapEngine.createEmpty(1, 0)) {
+      engine.compressValues(DriftingHistory.POLICY, trainer);
+      runRace(
+          () -> {
+            int tableCount = engine.getMemoryUsage().symbolTableCount();
+            history.publishStep(engine);
+            engine.reclaimMemory();
+            droppedTableCount.addAndGet(
+                Math.max(0, tableCount - engine.getMemoryUsage().symbolTableCount()));
+          },
+          () -> checkNewView(engine),
+          () -> droppedTableCount.get() > 64 && checkedViewCount.get() > 200);
+    }
+    assertThat(expiredViewCount).hasValue(0);
+  }
+
+  @Test
   void expiringViewsAreExactOrThrow() throws Exception {
     try (Engine engine = OffHeapEngine.createEmpty(1, 0)) {
       engine.setMaxRetainedBytes(0);

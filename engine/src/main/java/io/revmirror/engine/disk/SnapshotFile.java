@@ -3,6 +3,7 @@ package io.revmirror.engine.disk;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.MalformedDataException;
+import io.revmirror.engine.compress.CompressionPolicy;
 import io.revmirror.engine.snapshot.SnapshotLoader;
 import io.revmirror.engine.snapshot.SnapshotManifest;
 import java.io.Closeable;
@@ -107,7 +108,13 @@ public final class SnapshotFile implements Closeable {
 
   /** Loads every chunk. The future fails with {@link MalformedDataException} if one is damaged. */
   public CompletableFuture<Engine> loadEngine(Executor workers, int parallelism) {
-    return DiskTasks.submitTask(workers, () -> new SnapshotLoader(manifest))
+    return loadEngine(workers, parallelism, CompressionPolicy.NONE);
+  }
+
+  /** Like {@link #loadEngine(Executor, int)}, and compresses the values. */
+  public CompletableFuture<Engine> loadEngine(
+      Executor workers, int parallelism, CompressionPolicy compression) {
+    return DiskTasks.submitTask(workers, () -> new SnapshotLoader(manifest, compression))
         .thenCompose(
             loader -> {
               AtomicInteger nextIndex = new AtomicInteger();

@@ -13,12 +13,12 @@ import io.revmirror.engine.memory.NativeMemory;
  *
  * <pre>
  * 0  previousVersion / 8:45 | overheadBytes:6 | keyLength:13
- * 8  rowId:32
+ * 8  isCoded:1 | rowId:31
  * </pre>
  *
- * <p>The value's length is the block's size less both headers, {@code keyLength} and {@code
- * overheadBytes}. That overhead is from 3 to 55: up to 24 bytes of numbers, 8 of a digest term and
- * 23 that the allocator adds. It is recorded as 0 in a tombstone.
+ * <p>The length of the stored value, which may be coded, is the block's size less both headers,
+ * {@code keyLength} and {@code overheadBytes}. That overhead is from 3 to 55: up to 24 bytes of
+ * numbers, 8 of a digest term and 23 that the allocator adds. It is recorded as 0 in a tombstone.
  */
 final class VersionHeader {
   static final int HEADER_BYTES = 12;
@@ -27,6 +27,7 @@ final class VersionHeader {
   static final int NO_VALUE = -1;
 
   private static final int ROW_ID_OFFSET = 8;
+  private static final int CODED_FLAG = Integer.MIN_VALUE;
   private static final int KEY_LENGTH_BITS = 13;
   private static final int OVERHEAD_BITS = 6;
   private static final int LINK_SHIFT = KEY_LENGTH_BITS + OVERHEAD_BITS;
@@ -35,19 +36,24 @@ final class VersionHeader {
   private VersionHeader() {}
 
   static void putHeader(
-      long version, int keyLength, int valueLength, int rowId, long previousVersion) {
+      long version,
+      int keyLength,
+      int valueLength,
+      boolean isCoded,
+      int rowId,
+      long previousVersion) {
     long overheadBytes =
         valueLength == NO_VALUE ? 0 : getBodyBytes(version) - keyLength - valueLength;
     long link = previousVersion >>> ALIGNMENT_BITS;
     putLong(version, (link << LINK_SHIFT) | (overheadBytes << KEY_LENGTH_BITS) | keyLength);
-    putInt(version + ROW_ID_OFFSET, rowId);
+    putInt(version + ROW_ID_OFFSET, isCoded ? rowId | CODED_FLAG : rowId);
   }
 
   static int getKeyLength(long version) {
     return (int) getLong(version) & ((1 << KEY_LENGTH_BITS) - 1);
   }
 
-  static int getValueLength(long version) {
+  static int getStoredValueLength(long version) {
     return getBodyBytes(version) - getOverheadBytes(version) - getKeyLength(version);
   }
 
@@ -56,7 +62,11 @@ final class VersionHeader {
   }
 
   static int getRowId(long version) {
-    return getInt(version + ROW_ID_OFFSET);
+    return getInt(version + ROW_ID_OFFSET) & ~CODED_FLAG;
+  }
+
+  static boolean isCoded(long version) {
+    return (getInt(version + ROW_ID_OFFSET) & CODED_FLAG) != 0;
   }
 
   static long getPreviousVersion(long version) {

@@ -3,6 +3,7 @@ package io.revmirror.engine.snapshot;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.MalformedDataException;
+import io.revmirror.engine.compress.CompressionPolicy;
 import io.revmirror.engine.memory.ResourceGuard;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.row.RowSlice;
@@ -12,7 +13,7 @@ import java.util.BitSet;
 
 /**
  * Builds an {@link Engine} from a snapshot's chunks. Chunks may be loaded in any order and from any
- * number of threads, and no call waits for another.
+ * number of threads. A call waits for another only while that one trains a symbol table.
  */
 public final class SnapshotLoader implements AutoCloseable {
   /** About the time that a chunk takes, so yielding can at most double a load. */
@@ -27,15 +28,20 @@ public final class SnapshotLoader implements AutoCloseable {
   private final BitSet startedChunks = new BitSet();
   private int loadedChunkCount;
 
+  /** Creates a loader whose engine stores values as they are. */
+  public SnapshotLoader(SnapshotManifest manifest) {
+    this(manifest, CompressionPolicy.NONE);
+  }
+
   /**
    * Allocates the tables for the rows of {@code manifest}.
    *
    * @throws MalformedDataException if its chunk list is invalid
    */
-  public SnapshotLoader(SnapshotManifest manifest) {
+  public SnapshotLoader(SnapshotManifest manifest, CompressionPolicy compression) {
     this.manifest = manifest;
     layout = new ChunkLayout(manifest);
-    importer = new StateImporter(layout.getFirstRowRank(manifest.getChunkCount()));
+    importer = new StateImporter(layout.getFirstRowRank(manifest.getChunkCount()), compression);
     importerGuard = new ResourceGuard("snapshot loader", importer::freeMemory);
   }
 

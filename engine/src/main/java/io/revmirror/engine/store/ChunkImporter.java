@@ -1,6 +1,8 @@
 package io.revmirror.engine.store;
 
 import io.revmirror.engine.codec.MalformedDataException;
+import io.revmirror.engine.compress.TableRegistry;
+import io.revmirror.engine.compress.ValueEncoder;
 import io.revmirror.engine.memory.BlockAllocator;
 import io.revmirror.engine.memory.NativeMemory;
 import io.revmirror.engine.row.RowHashTable;
@@ -24,6 +26,8 @@ public final class ChunkImporter {
   private final TreeLoader treeLoader = new TreeLoader(allocator);
   private final long[] pendingHashes = new long[HASH_BATCH_SIZE];
   private final long[] pendingVersions = new long[HASH_BATCH_SIZE];
+  private final long[] tableReferences = new long[TableRegistry.MAX_TABLE_ID + 1];
+  private final ValueEncoder encoder;
   private byte[] chunkBuffer = new byte[0];
   private int pendingCount;
   private long previousVersion;
@@ -39,6 +43,7 @@ public final class ChunkImporter {
   ChunkImporter(StateImporter owner, EngineMemory memory) {
     this.owner = owner;
     this.memory = memory;
+    encoder = new ValueEncoder(memory.learner());
   }
 
   /** Returns a reusable buffer of at least {@code minBytes}, valid until the chunk ends. */
@@ -58,7 +63,9 @@ public final class ChunkImporter {
     }
     long keyHash = Digests.hashKey(row);
     long digestTerm = Digests.computeRowTerm(keyHash, row);
-    long version = RowVersion.createVersion(rowAllocator, row, digestTerm, rank, NativeMemory.NULL);
+    long version =
+        RowVersion.createVersion(rowAllocator, encoder, row, digestTerm, rank, NativeMemory.NULL);
+    tableReferences[RowVersion.getTableId(version)]++;
     previousVersion = version;
     memory.rowIds().setNewestVersion(rank, version);
     treeLoader.appendMember(EMPTY_INDEX_KEY, rank);
@@ -97,6 +104,9 @@ public final class ChunkImporter {
   void mergeAllocators() {
     memory.allocator().mergeFrom(allocator);
     memory.rowAllocator().mergeFrom(rowAllocator);
+    for (int tableId = 0; tableId < tableReferences.length; tableId++) {
+      memory.tables().addReferences(tableId, tableReferences[tableId]);
+    }
   }
 
   private void insertPendingVersions() {

@@ -14,6 +14,8 @@ import java.util.function.IntUnaryOperator;
  * so that nothing new is allocated there, and then traverses each structure and copies the blocks
  * that lie in them. The originals are retired, so readers are protected as from any other write.
  * The allocator releases a region with its last block.
+ *
+ * <p>A pass also begins when symbol tables are evicted, and codes their rows with current ones.
  */
 final class Compactor {
   @FunctionalInterface
@@ -78,12 +80,15 @@ final class Compactor {
             .allocator()
             .tryBeginEvacuation(
                 memory.rowAllocator().getAllocatedBytes() / ROW_BYTES_PER_TOLERATED_BYTE);
-    if (!movesRows && !movesStructures) {
+    long evictedTables = memory.tables().beginEviction();
+    if (!movesRows && !movesStructures && evictedTables == 0) {
       return false;
     }
-    VersionRelocator versions = new VersionRelocator(memory);
+    VersionRelocator versions = new VersionRelocator(memory, evictedTables);
     if (movesRows) {
       tasks.add(memory.rowAllocator()::withdrawFreeBlocks);
+    }
+    if (movesRows || evictedTables != 0) {
       tasks.add(versions::relocatePresentRows);
     }
     if (movesStructures) {

@@ -5,12 +5,14 @@ import io.revmirror.engine.EngineView;
 import io.revmirror.engine.MemoryUsage;
 import io.revmirror.engine.ViewExpiredException;
 import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.compress.CompressionPolicy;
 import io.revmirror.engine.memory.ResourceGuard;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.reclaim.Pin;
 import io.revmirror.engine.row.RowVersion;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
@@ -46,7 +48,7 @@ public final class OffHeapEngine implements Engine {
   private final CompletableFuture<Void> memoryFreed = new CompletableFuture<>();
 
   private volatile EngineState publishedState;
-  private volatile MemoryUsage memoryUsage = new MemoryUsage(0, 0, 0);
+  private volatile MemoryUsage memoryUsage = new MemoryUsage(0, 0, 0, 0);
   private volatile boolean isClosed;
 
   /** Stays set if an invalid change or a failed allocation interrupts the writer. */
@@ -87,6 +89,11 @@ public final class OffHeapEngine implements Engine {
   @Override
   public synchronized void trackKeyspaces() {
     writer.getKeyspaces().enableTracking();
+  }
+
+  @Override
+  public synchronized void compressValues(CompressionPolicy policy, Executor trainingExecutor) {
+    memory.learner().setPolicy(policy, trainingExecutor);
   }
 
   @Override
@@ -171,7 +178,7 @@ public final class OffHeapEngine implements Engine {
   public void close() {
     markClosed();
     memoryGuard.close();
-    memoryUsage = new MemoryUsage(0, 0, 0);
+    memoryUsage = new MemoryUsage(0, 0, 0, 0);
     memoryFreed.complete(null);
   }
 

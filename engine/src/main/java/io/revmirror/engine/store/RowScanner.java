@@ -49,7 +49,9 @@ final class RowScanner {
         state,
         () -> {
           long version = nextVersion();
-          return version == NULL ? null : RowVersion.copyRow(version, RowVersion.copyKey(version));
+          return version == NULL
+              ? null
+              : RowVersion.copyRow(version, RowVersion.copyKey(version), view.getTables());
         });
   }
 
@@ -81,7 +83,7 @@ final class RowScanner {
         ? null
         : new StoredRow(
             RowVersion.copyKey(version),
-            readsValues ? RowVersion.copyValue(version) : EMPTY_VALUE,
+            readsValues ? RowVersion.copyValue(version, view.getTables()) : EMPTY_VALUE,
             RowVersion.getCreateRevision(version),
             RowVersion.getModRevision(version),
             RowVersion.getWriteCount(version));

@@ -80,7 +80,7 @@ public final class StateExporter {
 
   /** Passes rows to {@code encoder}, which must neither block nor keep a slice. */
   public void exportRows(int fromRank, int rowCount, Consumer<RowSlice> encoder) {
-    RowBuffer buffer = new RowBuffer();
+    RowBuffer buffer = new RowBuffer(view.getTables());
     view.runVoidAccess(
         state,
         () -> {

@@ -2,6 +2,7 @@ package io.revmirror.engine.store;
 
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.codec.MalformedDataException;
+import io.revmirror.engine.compress.CompressionPolicy;
 import io.revmirror.engine.memory.NativeMemory;
 import io.revmirror.engine.memory.NativeRegions;
 import io.revmirror.engine.model.IndexCatalog;
@@ -42,9 +43,11 @@ public final class StateImporter {
 
   private boolean isEngineBuilt;
 
-  public StateImporter(int rowCount) {
+  /** Creates an importer that trains symbol tables on the importing threads. */
+  public StateImporter(int rowCount, CompressionPolicy compression) {
     this.rowCount = rowCount;
     memory = EngineMemory.create(rowCount);
+    memory.learner().setPolicy(compression, Runnable::run);
     keyHashTable = NativeRegions.allocateRegion((long) rowCount * Long.BYTES);
   }
 

@@ -5,10 +5,13 @@ import static io.revmirror.engine.memory.NativeMemory.NULL;
 
 import io.revmirror.engine.memory.BlockAllocator;
 import io.revmirror.engine.reclaim.GarbageKind;
+import io.revmirror.engine.row.RowBuffer;
+import io.revmirror.engine.row.RowSlice;
 import io.revmirror.engine.row.RowVersion;
 
 /**
- * Copies row versions out of the evacuating regions, during one pass of the {@link Compactor}.
+ * Copies row versions out of the evacuating regions, and recodes those of evicted symbol tables,
+ * during one pass of the {@link Compactor}.
  *
  * <p>A copy has the content and the link of its original, which is retired like a superseded
  * version. A reader may therefore follow either of them, whichever revision it reads.
@@ -18,17 +21,25 @@ final class VersionRelocator {
   private static final int MAX_STEP_VERSIONS = 64;
   private static final int MAX_STEP_BYTES = 32 << 10;
 
+  /** Recoding a byte takes about as long as copying this many. */
+  private static final int RECODING_COST_FACTOR = 4;
+
   /** A version with more successors stays in place until the row history drops it. */
   private static final int MAX_SUCCESSOR_COUNT = 1024;
 
   private final EngineMemory memory;
   private final long[] versions = new long[MAX_STEP_VERSIONS];
   private final long[] hashes = new long[MAX_STEP_VERSIONS];
+  private final RowBuffer rowBuffer;
+  private final long evictedTables;
   private int nextRowId;
   private int stepBytes;
 
-  VersionRelocator(EngineMemory memory) {
+  /** {@code evictedTables} has a bit for each table id. */
+  VersionRelocator(EngineMemory memory, long evictedTables) {
     this.memory = memory;
+    this.evictedTables = evictedTables;
+    rowBuffer = new RowBuffer(memory.tables());
   }
 
   /** Handles the present rows of the next ids, and returns whether ids remain. */
@@ -70,10 +81,13 @@ final class VersionRelocator {
 
   private int collectVersions() {
     int versionCount = 0;
-    int endId = Math.min(memory.rowIds().getRowIdLimit(), nextRowId + MAX_STEP_IDS);
+    // Finding the table of a row costs a cache miss.
+    int maxIdCount = evictedTables == 0 ? MAX_STEP_IDS : MAX_STEP_VERSIONS;
+    int endId = Math.min(memory.rowIds().getRowIdLimit(), nextRowId + maxIdCount);
     for (; nextRowId < endId && versionCount < MAX_STEP_VERSIONS; nextRowId++) {
       long version = memory.rowIds().findNewestVersion(nextRowId);
-      if (version != NULL && memory.rowAllocator().isEvacuating(version)) {
+      if (version != NULL
+          && (memory.rowAllocator().isEvacuating(version) || hasEvictedTable(version))) {
         versions[versionCount++] = version;
       }
     }
@@ -103,8 +117,22 @@ final class VersionRelocator {
     return copy;
   }
 
+  private boolean hasEvictedTable(long version) {
+    return evictedTables != 0 && (evictedTables >>> RowVersion.getTableId(version) & 1) != 0;
+  }
+
+  private long recodeVersion(long version) {
+    RowSlice row = rowBuffer.readVersion(version);
+    stepBytes += RECODING_COST_FACTOR * row.valueLength();
+    return memory.createVersion(
+        row,
+        Digests.computeRowTerm(Digests.hashKey(row), row),
+        RowVersion.getRowId(version),
+        RowVersion.getPreviousVersion(version));
+  }
+
   private long replaceByCopy(long version) {
-    long copy = RowVersion.copyVersion(memory.rowAllocator(), version);
+    long copy = hasEvictedTable(version) ? recodeVersion(version) : memory.copyVersion(version);
     memory.reclaimer().retireBlock(GarbageKind.ROW_VERSION, version);
     stepBytes += BlockAllocator.getBlockBytes(version);
     return copy;

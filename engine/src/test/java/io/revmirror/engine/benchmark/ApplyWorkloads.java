@@ -37,6 +37,7 @@ final class ApplyWorkloads {
   static final int OWNER_INDEX_ID = 1;
 
   private static final int BACKFILLED_INDEX_ID = 2;
+  private static final boolean HAS_JSON_VALUES = Boolean.getBoolean("json");
   private static final int ABSENT = -1;
   private static final int VALUE_BYTES = 126;
   private static final int WIDE_VALUE_BYTES = 2000;
@@ -140,10 +141,28 @@ final class ApplyWorkloads {
   private Change writeRow(int keyNumber, int owner, int valueBytes) {
     int oldOwner = owners[keyNumber];
     owners[keyNumber] = owner;
-    byte[] value = new byte[valueBytes + random.nextInt(8)];
-    random.nextBytes(value);
+    byte[] value = createValue(valueBytes + random.nextInt(8));
     return new Change(
         OWNER_INDEX_ID, encodeKey(keyNumber), owner == ABSENT ? null : value, oldOwner, owner);
+  }
+
+  private byte[] createValue(int length) {
+    StringBuilder json = new StringBuilder();
+    while (HAS_JSON_VALUES && json.length() < length) {
+      json.append(
+          "{\"owner\":\"org-%08x\",\"serial\":\"%016x\",\"model\":\"tracker-%d\",\"state\":\"active\",\"odometer\":%d,\"updated\":%d}"
+              .formatted(
+                  random.nextInt(),
+                  random.nextLong(),
+                  random.nextInt(6),
+                  random.nextInt(900_000),
+                  random.nextInt(1_760_000_000, 1_790_000_000)));
+    }
+    byte[] value = Arrays.copyOf(Keys.fromString(json.toString()), length);
+    if (!HAS_JSON_VALUES) {
+      random.nextBytes(value);
+    }
+    return value;
   }
 
   private int chooseKeyNumber(int limit, boolean isPresent) {

@@ -5,7 +5,9 @@ import io.revmirror.engine.EngineView;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.store.OffHeapEngine;
+import java.lang.reflect.Method;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 
@@ -19,6 +21,23 @@ public final class EngineDriver implements BiFunction<String, List<byte[]>, Long
 
   private final Engine engine = OffHeapEngine.createEmpty(1, 0);
   private long checksum;
+
+  /** A build whose path contains "compressed" compresses values. Earlier builds lack the method. */
+  public EngineDriver() throws ReflectiveOperationException {
+    for (Method method : Engine.class.getMethods()) {
+      if (method.getName().equals("compressValues")
+          && engine
+              .getClass()
+              .getProtectionDomain()
+              .getCodeSource()
+              .getLocation()
+              .getPath()
+              .contains("compressed")) {
+        Object policy = method.getParameterTypes()[0].getField("DEFAULT").get(null);
+        method.invoke(engine, policy, (Executor) Runnable::run);
+      }
+    }
+  }
 
   @Override
   public LongSupplier apply(String operation, List<byte[]> input) {

@@ -2,6 +2,10 @@ package io.revmirror.engine.row;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.revmirror.engine.compress.CompressionPolicy;
+import io.revmirror.engine.compress.TableLearner;
+import io.revmirror.engine.compress.TableRegistry;
+import io.revmirror.engine.compress.ValueEncoder;
 import io.revmirror.engine.memory.BlockAllocator;
 import io.revmirror.engine.model.StoredRow;
 import java.util.Arrays;
@@ -18,11 +22,19 @@ class RowVersionTest {
   void fieldsOfEveryWidthAreReadBack(long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     BlockAllocator allocator = new BlockAllocator();
+    TableRegistry tables = new TableRegistry();
+    TableLearner learner = new TableLearner(tables);
+    learner.setPolicy(new CompressionPolicy(16 << 10), Runnable::run);
+    ValueEncoder encoder = new ValueEncoder(learner);
+    int codedCount = 0;
     long[] blocks = new long[100];
     Arrays.setAll(blocks, allocator::allocateBlock);
     for (int step = 0; step < 100_000; step++) {
       byte[] data = new byte[random.nextInt(random.nextBoolean() ? 100 : 1200)];
-      random.nextBytes(data);
+      int byteMask = random.nextBoolean() ? -1 : 3;
+      for (int index = 0; index < data.length; index++) {
+        data[index] = (byte) (random.nextInt() & byteMask);
+      }
       int keyLength = random.nextInt(data.length + 1);
       RowSlice row =
           new RowSlice(
@@ -34,14 +46,15 @@ class RowVersionTest {
               nextNumber(random),
               nextNumber(random),
               nextNumber(random));
-      long version = RowVersion.createVersion(allocator, row, ~step, step, HIGHEST_ADDRESS);
+      long version =
+          RowVersion.createVersion(allocator, encoder, row, ~step, step, HIGHEST_ADDRESS);
       if (random.nextBoolean()) {
         long original = version;
         version = RowVersion.copyVersion(allocator, original);
         allocator.freeBlock(original);
       }
 
-      assertThat(RowVersion.copyRow(version, RowVersion.copyKey(version)))
+      assertThat(RowVersion.copyRow(version, RowVersion.copyKey(version), tables))
           .isEqualTo(
               new StoredRow(
                   Arrays.copyOf(data, keyLength),
@@ -57,11 +70,13 @@ class RowVersionTest {
       assertThat(RowVersion.getRowId(version)).isEqualTo(step);
       assertThat(VersionHeader.getPreviousVersion(version)).isEqualTo(HIGHEST_ADDRESS);
 
+      codedCount += RowVersion.getTableId(version) == TableRegistry.NO_TABLE ? 0 : 1;
       int index = random.nextInt(blocks.length);
       allocator.freeBlock(blocks[index]);
       blocks[index] = version;
     }
     allocator.freeAllRegions();
+    assertThat(codedCount).isBetween(20_000, 60_000);
   }
 
   private static long nextNumber(SplittableRandom random) {

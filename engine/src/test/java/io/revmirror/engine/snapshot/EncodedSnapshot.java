@@ -2,6 +2,7 @@ package io.revmirror.engine.snapshot;
 
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;
+import io.revmirror.engine.compress.CompressionPolicy;
 import io.revmirror.engine.snapshot.SnapshotWriter.PendingChunk;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,9 +30,18 @@ public record EncodedSnapshot(SnapshotManifest manifest, List<byte[]> chunks) {
     return writeSnapshot(engine, 4 << 20).loadEngine();
   }
 
-  /** Loads the chunks in parallel, starting with the index entries. */
+  /** Like {@link #copyEngine(Engine)}, with small chunks whose values are compressed. */
+  public static Engine copyEngine(Engine engine, CompressionPolicy compression) {
+    return writeSnapshot(engine, 16 << 10).loadEngine(compression);
+  }
+
   Engine loadEngine() {
-    try (SnapshotLoader loader = new SnapshotLoader(manifest)) {
+    return loadEngine(CompressionPolicy.NONE);
+  }
+
+  /** Loads the chunks in parallel, starting with the index entries. */
+  Engine loadEngine(CompressionPolicy compression) {
+    try (SnapshotLoader loader = new SnapshotLoader(manifest, compression)) {
       IntStream.range(0, chunks.size())
           .map(index -> chunks.size() - 1 - index)
           .parallel()

@@ -1,15 +1,16 @@
 package io.revmirror.protocol.transfer;
 
 import io.revmirror.engine.Engine;
+import io.revmirror.engine.compress.CompressionPolicy;
 import io.revmirror.engine.snapshot.SnapshotLoader;
 import io.revmirror.engine.snapshot.SnapshotManifest;
 
-/** Loads a downloaded snapshot into a new engine. */
+/** Loads a downloaded snapshot into a new engine for a mirror. */
 public final class EngineSink implements SnapshotSink<Engine> {
   private final SnapshotLoader loader;
 
   public EngineSink(SnapshotManifest manifest) {
-    loader = new SnapshotLoader(manifest);
+    loader = new SnapshotLoader(manifest, CompressionPolicy.DEFAULT);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.revmirror.client.internal.cache;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.engine.compress.CompressionPolicy;
 import io.revmirror.engine.disk.Disk;
 import io.revmirror.engine.disk.DiskTasks;
 import io.revmirror.engine.disk.SnapshotFile;
@@ -137,7 +138,7 @@ public final class SnapshotCache {
           new IOException("it belongs to cluster " + cachedClusterId + ", not " + clusterIds));
     }
     return Arrays.equals(file.getManifest().attachment(), encodeScope(scope))
-        ? file.loadEngine(workers, parallelism)
+        ? file.loadEngine(workers, parallelism, CompressionPolicy.DEFAULT)
         : CompletableFuture.failedFuture(
             new IOException("it was written by a mirror of other keyspaces"));
   }

@@ -11,6 +11,7 @@ import io.revmirror.client.internal.cluster.ClusterConnections;
 import io.revmirror.client.internal.peer.PeerServer;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.compress.CompressionPolicy;
 import io.revmirror.engine.model.Scope;
 import io.revmirror.engine.snapshot.SnapshotManifest;
 import io.revmirror.engine.snapshot.ZstdLibrary;
@@ -104,6 +105,11 @@ final class EngineLoader {
                     .orElseGet(() -> OffHeapEngine.createEmpty(Engine.INITIAL_REVISION, 0)),
             context.getLoop());
     return initialLoad;
+  }
+
+  /** Keeps compressing the values of a loaded engine, with tables trained on the workers. */
+  void compressValues(Engine engine) {
+    engine.compressValues(CompressionPolicy.DEFAULT, workers);
   }
 
   void cacheBatches(List<ChangeBatch> batches) {

@@ -360,7 +360,7 @@ public final class MirrorSync implements Replica.Observer, Subscriber, StreamedO
       return;
     }
     if (replica.getEngine() == null && state.intactEngine != null) {
-      replica.installEngine(state.intactEngine);
+      installEngine(state.intactEngine);
     }
     if (replica.getEngine() != null) {
       if (!clusterId.equals(state.loadedClusterId)) {
@@ -384,8 +384,13 @@ public final class MirrorSync implements Replica.Observer, Subscriber, StreamedO
     }
     state.loadedClusterId = clusterId;
     state.intactEngine = engine;
-    replica.installEngine(engine);
+    installEngine(engine);
     subscription.connectIfNeeded();
+  }
+
+  private void installEngine(Engine engine) {
+    loader.compressValues(engine);
+    replica.installEngine(engine);
   }
 
   private void onLoadFailed(RpcException failure) {

@@ -1,0 +1,108 @@
+package io.revmirror.engine.compress;
+
+import io.revmirror.engine.memory.NativeMemory;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/**
+ * Maps 12-bit codes to symbols. Codes below 256 stand for that byte, so any value can be coded.
+ * Immutable once its last symbol has been added.
+ *
+ * <p>Codes are packed from the lowest bit of each byte up. The last symbol may extend beyond the
+ * value, whose length is stored separately.
+ */
+public final class SymbolTable {
+  static final int CODE_BITS = 12;
+  static final int CODE_COUNT = 1 << CODE_BITS;
+  static final int CODE_MASK = CODE_COUNT - 1;
+  static final int LITERAL_COUNT = 256;
+
+  /** The bytes that one symbol occupies in {@link #words}, and that decoding it writes. */
+  static final int ENTRY_BYTES = 2 * Long.BYTES;
+
+  static final VarHandle ARRAY_LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private static final int LENGTH_SHIFT = Long.SIZE - Byte.SIZE;
+
+  /** For each code, the two words of its symbol. The last byte holds the length. */
+  private final long[] words = new long[2 * CODE_COUNT];
+
+  private int symbolCount;
+
+  SymbolTable() {
+    for (int literal = 0; literal < LITERAL_COUNT; literal++) {
+      addSymbol(new Symbol(literal, 0, 1));
+    }
+  }
+
+  /**
+   * Decodes the codes at {@code address} to {@code length} bytes of {@code target}, which must be
+   * at least {@link #ENTRY_BYTES}. It reads up to three bytes after the codes.
+   */
+  void decodeValue(long address, byte[] target, int offset, int length) {
+    long[] entries = words;
+    int end = offset + length;
+    int position = offset;
+    int bitIndex = 0;
+    for (; position <= end - ENTRY_BYTES; bitIndex += CODE_BITS) {
+      int index = 2 * readCode(address, bitIndex);
+      long highWord = entries[index + 1];
+      ARRAY_LONG.set(target, position, entries[index]);
+      ARRAY_LONG.set(target, position + Long.BYTES, highWord);
+      position += (int) (highWord >>> LENGTH_SHIFT);
+    }
+    for (; position < end; bitIndex += CODE_BITS) {
+      int index = 2 * readCode(address, bitIndex);
+      long highWord = entries[index + 1];
+      putTruncatedWord(target, position, end, entries[index]);
+      int next = position + (int) (highWord >>> LENGTH_SHIFT);
+      if (Math.min(next, end) > position + Long.BYTES) {
+        putTruncatedWord(target, position + Long.BYTES, end, highWord);
+      }
+      position = next;
+    }
+  }
+
+  void addSymbol(Symbol symbol) {
+    words[2 * symbolCount] = symbol.lowWord();
+    words[2 * symbolCount + 1] = symbol.highWord() | ((long) symbol.length() << LENGTH_SHIFT);
+    symbolCount++;
+  }
+
+  int getSymbolCount() {
+    return symbolCount;
+  }
+
+  Symbol getSymbol(int code) {
+    return new Symbol(
+        words[2 * code], words[2 * code + 1] & ((1L << LENGTH_SHIFT) - 1), getLength(code));
+  }
+
+  int getLength(int code) {
+    return (int) (words[2 * code + 1] >>> LENGTH_SHIFT);
+  }
+
+  /** Returns whether the 16 bytes of {@code lowWord} and {@code highWord} start with the symbol. */
+  boolean isPrefix(int code, long lowWord, long highWord) {
+    int lowBits = Long.numberOfTrailingZeros(lowWord ^ words[2 * code]);
+    int highBits = Long.numberOfTrailingZeros(highWord ^ words[2 * code + 1]);
+    return lowBits + (lowBits / Long.SIZE) * highBits >= getLength(code) * Byte.SIZE;
+  }
+
+  private static int readCode(long address, int bitIndex) {
+    int bits = NativeMemory.getLittleEndianInt(address + (bitIndex >>> 3));
+    return (bits >>> (bitIndex & 7)) & CODE_MASK;
+  }
+
+  /** Writes those bytes of {@code word} that lie before {@code end}, without a branch. */
+  private static void putTruncatedWord(byte[] target, int position, int end, long word) {
+    int excessBytes = position + Long.BYTES - end;
+    excessBytes &= ~(excessBytes >> (Integer.SIZE - 1));
+    int start = position - excessBytes;
+    int shift = excessBytes * Byte.SIZE;
+    long keptBytes = (long) ARRAY_LONG.get(target, start) & ((1L << shift) - 1);
+    ARRAY_LONG.set(target, start, keptBytes | (word << shift));
+  }
+}

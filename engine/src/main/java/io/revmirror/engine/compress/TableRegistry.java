@@ -1,0 +1,169 @@
+package io.revmirror.engine.compress;
+
+import static java.util.Objects.requireNonNull;
+
+import io.revmirror.engine.memory.NativeMemory;
+import java.util.Comparator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The symbol tables of one engine by id, and the decoder of its coded values.
+ *
+ * <pre>codedValue = tableId:8 decodedLength:16 code:12*</pre>
+ *
+ * <p>A table is kept while it is the current one of a {@link KeyGroup}, or an allocated row version
+ * refers to it. A version is freed only when no reader can reach it, so a reader finds the table of
+ * each version without a lock, and an id is never reused under it.
+ *
+ * <p>Any thread may decode and acquire tables. References are counted, and tables dropped, by the
+ * engine's writer alone, which therefore cannot lose a table between reading it from a group and
+ * counting the new version. No table is dropped during a load.
+ */
+public final class TableRegistry {
+  /** The table id of a value that is not coded. */
+  public static final int NO_TABLE = 0;
+
+  public static final int MAX_TABLE_ID = Long.SIZE - 1;
+
+  static final int HEADER_BYTES = 3;
+
+  /** From this many tables on, the old ones with the fewest versions are evicted. */
+  private static final int EVICTION_THRESHOLD = 48;
+
+  private static final int EVICTED_TABLE_COUNT = 8;
+
+  private final @Nullable SymbolTable[] tables = new SymbolTable[MAX_TABLE_ID + 1];
+  private final long[] versionCounts = new long[tables.length];
+  private final int[] groupCounts = new int[tables.length];
+
+  /** A bit for each table whose versions are being recoded or awaiting reclamation. */
+  private long evictedTables;
+
+  private volatile boolean mayHaveUnusedTables;
+  private volatile int tableCount;
+
+  /** Returns the table id of the coded value at {@code address}. */
+  public static int getTableId(long address) {
+    return NativeMemory.getLittleEndianInt(address) & MAX_TABLE_ID;
+  }
+
+  public static int getDecodedLength(long address) {
+    return (char) (NativeMemory.getLittleEndianInt(address) >>> Byte.SIZE);
+  }
+
+  static void putHeader(byte[] codedValue, int tableId, int decodedLength) {
+    codedValue[0] = (byte) tableId;
+    codedValue[1] = (byte) decodedLength;
+    codedValue[2] = (byte) (decodedLength >>> Byte.SIZE);
+  }
+
+  /** Decodes the value at {@code address}, which the caller keeps from being freed. */
+  public byte[] decodeValue(long address) {
+    byte[] value = new byte[getDecodedLength(address)];
+    getTable(getTableId(address)).decodeValue(address + HEADER_BYTES, value, 0, value.length);
+    return value;
+  }
+
+  /** Like {@link #decodeValue(long)}, into {@code target}. Returns the length. */
+  public int decodeValue(long address, byte[] target, int offset) {
+    int length = getDecodedLength(address);
+    getTable(getTableId(address)).decodeValue(address + HEADER_BYTES, target, offset, length);
+    return length;
+  }
+
+  public int getTableCount() {
+    return tableCount;
+  }
+
+  public void addReferences(int tableId, long versionCount) {
+    versionCounts[tableId] += versionCount;
+  }
+
+  public void removeReference(int tableId) {
+    if (tableId != NO_TABLE && --versionCounts[tableId] == 0) {
+      mayHaveUnusedTables = true;
+    }
+  }
+
+  public void dropUnusedTables() {
+    if (mayHaveUnusedTables) {
+      dropUnreferencedTables();
+    }
+  }
+
+  /**
+   * Selects tables to evict if there are too many. The caller recodes their present rows.
+   *
+   * @return a bit for each selected id
+   */
+  public long beginEviction() {
+    return tableCount < EVICTION_THRESHOLD ? 0 : selectEvictedTables();
+  }
+
+  /** Makes {@code table} current in one more group. Returns its id, or NO_TABLE if none is free. */
+  synchronized int acquireTable(SymbolTable table) {
+    int tableId = findTableId(table);
+    if (tableId == NO_TABLE) {
+      tableId = findTableId(null);
+      if (tableId == NO_TABLE) {
+        return NO_TABLE;
+      }
+      tables[tableId] = table;
+      tableCount = countTables();
+    }
+    groupCounts[tableId]++;
+    evictedTables &= ~(1L << tableId);
+    return tableId;
+  }
+
+  /** Undoes {@link #acquireTable}, once the group no longer hands out the table. */
+  synchronized void releaseTable(int tableId) {
+    groupCounts[tableId]--;
+    mayHaveUnusedTables = true;
+  }
+
+  private SymbolTable getTable(int tableId) {
+    return requireNonNull(tables[tableId]);
+  }
+
+  private synchronized void dropUnreferencedTables() {
+    mayHaveUnusedTables = false;
+    for (int tableId = 1; tableId <= MAX_TABLE_ID; tableId++) {
+      if (versionCounts[tableId] == 0 && groupCounts[tableId] == 0) {
+        tables[tableId] = null;
+        evictedTables &= ~(1L << tableId);
+      }
+    }
+    tableCount = countTables();
+  }
+
+  private synchronized long selectEvictedTables() {
+    if (tableCount - Long.bitCount(evictedTables) < EVICTION_THRESHOLD) {
+      return 0;
+    }
+    long selectedTables =
+        IntStream.rangeClosed(1, MAX_TABLE_ID)
+            .filter(id -> tables[id] != null && groupCounts[id] == 0)
+            .filter(id -> (evictedTables >>> id & 1) == 0)
+            .boxed()
+            .sorted(Comparator.comparingLong(id -> versionCounts[id]))
+            .limit(EVICTED_TABLE_COUNT)
+            .mapToLong(id -> 1L << id)
+            .sum();
+    evictedTables |= selectedTables;
+    return selectedTables;
+  }
+
+  private int countTables() {
+    return (int) IntStream.rangeClosed(1, MAX_TABLE_ID).filter(id -> tables[id] != null).count();
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private int findTableId(@Nullable SymbolTable table) {
+    return IntStream.rangeClosed(1, MAX_TABLE_ID)
+        .filter(id -> tables[id] == table)
+        .findFirst()
+        .orElse(NO_TABLE);
+  }
+}
