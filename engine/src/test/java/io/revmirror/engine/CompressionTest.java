@@ -1,7 +1,9 @@
 package io.revmirror.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
+import java.lang.ref.WeakReference;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.compress.CompressionPolicy;
 import io.revmirror.engine.compress.TableRegistry;
@@ -20,7 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares an engine that compresses its values with the model, and with one that does not. */
 class CompressionTest {
-  private static final CompressionPolicy POLICY = new CompressionPolicy(32 << 10);
+  private static final CompressionPolicy POLICY = new CompressionPolicy(32 << 10, 256 << 10);
   private static final int ROW_COUNT = 20_000;
 
   private record OpenView(EngineView view, ModelState expected) {}
@@ -106,6 +108,32 @@ class CompressionTest {
   }
 
   @Test
+  void updatesAreCodedLaterWithinABound() {
+    compressed.compressValues(POLICY, Runnable::run);
+    writeAllRows(() -> createJson("owner"));
+    writeAllRows(() -> createJson("owner"));
+    long codedBytes = getUsedBytes(compressed);
+
+    writeAllRows(() -> createJson("owner"));
+
+    assertThat(compressed.getMemoryUsage().allocatedBytes() - codedBytes)
+        .isBetween(POLICY.maxDeferredBytes() / 2, POLICY.maxDeferredBytes() * 3 / 2);
+    assertThat(getUsedBytes(compressed)).isCloseTo(codedBytes, withinPercentage(1));
+    history.getModel().assertMatches(compressed.getWriterView());
+  }
+
+  @Test
+  void engineIsCollectedAlthoughItsTrainingExecutorRefersToIt() {
+    WeakReference<Engine> reference = createEngineWithCyclicExecutor();
+
+    for (int count = 0; count < 10 && !reference.refersTo(null); count++) {
+      System.gc();
+    }
+
+    assertThat(reference.get()).isNull();
+  }
+
+  @Test
   void trainingResumesAfterAnExecutorHasDiscardedItsTask() {
     compressed.compressValues(POLICY, _ -> {});
     writeAllRows(() -> createJson("owner"));
@@ -115,6 +143,12 @@ class CompressionTest {
     writeAllRows(() -> createJson("owner"));
 
     assertThat(countTables(compressed)).isOne();
+  }
+
+  private static WeakReference<Engine> createEngineWithCyclicExecutor() {
+    Engine engine = OffHeapEngine.createEmpty(1, 0);
+    engine.compressValues(POLICY, _ -> engine.close());
+    return new WeakReference<>(engine);
   }
 
   private void writeAllRows(Supplier<byte[]> values) {

@@ -144,7 +144,7 @@ final class SymbolEncoder {
     if (symbol.length() < Long.BYTES) {
       return tryAddToChain(getChainIndex((int) word), symbol.length(), code);
     }
-    chainHeads[getChainIndex((int) word)] |= HAS_LONG_SYMBOLS;
+    chainHeads[getChainIndex((int) word)] |= (char) HAS_LONG_SYMBOLS;
     return tryAddToChain(getChainIndex(word), symbol.length(), code);
   }
 

@@ -1,5 +1,6 @@
 package io.revmirror.engine.compress;
 
+import static io.revmirror.engine.compress.CodedValue.HEADER_BYTES;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.engine.memory.NativeMemory;
@@ -8,9 +9,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The symbol tables of one engine by id, and the decoder of its coded values.
- *
- * <pre>codedValue = tableId:8 decodedLength:16 code:12*</pre>
+ * The symbol tables of one engine by id, and the decoder of its {@link CodedValue}s.
  *
  * <p>A table is kept while it is the current one of a {@link KeyGroup}, or an allocated row version
  * refers to it. A version is freed only when no reader can reach it, so a reader finds the table of
@@ -25,8 +24,6 @@ public final class TableRegistry {
   public static final int NO_TABLE = 0;
 
   public static final int MAX_TABLE_ID = Long.SIZE - 1;
-
-  static final int HEADER_BYTES = 3;
 
   /** From this many tables on, the old ones with the fewest versions are evicted. */
   private static final int EVICTION_THRESHOLD = 48;
@@ -50,12 +47,6 @@ public final class TableRegistry {
 
   public static int getDecodedLength(long address) {
     return (char) (NativeMemory.getLittleEndianInt(address) >>> Byte.SIZE);
-  }
-
-  static void putHeader(byte[] codedValue, int tableId, int decodedLength) {
-    codedValue[0] = (byte) tableId;
-    codedValue[1] = (byte) decodedLength;
-    codedValue[2] = (byte) (decodedLength >>> Byte.SIZE);
   }
 
   /** Decodes the value at {@code address}, which the caller keeps from being freed. */

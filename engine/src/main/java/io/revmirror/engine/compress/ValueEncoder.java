@@ -4,8 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Codes values with their groups' current tables, and reports to the groups. For one thread. */
 public final class ValueEncoder {
-  /** The result of {@link #encodeValue} for a value that is to be stored as it is. */
-  public static final int NOT_CODED = -1;
+  private static final int NOT_CODED = -1;
 
   static final int MIN_VALUE_BYTES = SymbolTable.ENTRY_BYTES;
 
@@ -16,7 +15,7 @@ public final class ValueEncoder {
   private static final int MIN_SAVING_DIVISOR = 8;
 
   private static final int OUTPUT_PADDING_BYTES =
-      TableRegistry.HEADER_BYTES + SymbolEncoder.MAX_EXPANSION_BYTES + SymbolTable.ENTRY_BYTES;
+      CodedValue.HEADER_BYTES + SymbolEncoder.MAX_EXPANSION_BYTES + SymbolTable.ENTRY_BYTES;
 
   private final TableLearner learner;
 
@@ -26,6 +25,7 @@ public final class ValueEncoder {
   private final KeyGroup.@Nullable CurrentTable[] usedTables =
       new KeyGroup.CurrentTable[TableLearner.GROUP_COUNT];
 
+  private final CodedValue result = new CodedValue();
   private byte[] input = new byte[0];
   private byte[] output = new byte[0];
 
@@ -33,12 +33,12 @@ public final class ValueEncoder {
     this.learner = learner;
   }
 
-  /** Returns the length of the coded value in {@link #getOutput}, or {@link #NOT_CODED}. */
+  /** Returns the coded value, valid until the next call, or null to store the value as it is. */
   @SuppressWarnings("ReferenceEquality")
-  public int encodeValue(byte[] buffer, int keyOffset, int keyLength, int offset, int length) {
+  public @Nullable CodedValue encodeValue(byte[] buffer, int keyOffset, int keyLength, int offset, int length) {
     int unitBytes = learner.getSampleBytes();
     if (unitBytes == 0 || length < MIN_VALUE_BYTES || length > MAX_VALUE_BYTES) {
-      return NOT_CODED;
+      return null;
     }
     int groupIndex = TableLearner.getGroupIndex(buffer, keyOffset, keyLength);
     KeyGroup group = learner.getGroup(groupIndex);
@@ -57,12 +57,7 @@ public final class ValueEncoder {
       group.recordUnit((double) storedBytes[groupIndex] / valueBytes[groupIndex]);
       resetCounts(groupIndex);
     }
-    return codedLength;
-  }
-
-  /** Returns the buffer that starts with the last coded value. */
-  public byte[] getOutput() {
-    return output;
+    return codedLength == NOT_CODED ? null : result.setSlice(output, 0, codedLength);
   }
 
   /** Returns the bytes that would be stored for each byte of {@code sample}. */
@@ -89,16 +84,16 @@ public final class ValueEncoder {
       input = new byte[output.length];
     }
     System.arraycopy(buffer, offset, input, 0, length);
-    TableRegistry.putHeader(output, table.id(), length);
+    CodedValue.putHeader(output, table.id(), length);
     return encodeIfShorter(table.encoder(), input, 0, length, output);
   }
 
   private static int encodeIfShorter(
       SymbolEncoder encoder, byte[] source, int start, int end, byte[] target) {
-    int codeBytes = encoder.encodeValue(source, start, end, target, TableRegistry.HEADER_BYTES);
-    int maxBytes = (end - start) - (end - start) / MIN_SAVING_DIVISOR - TableRegistry.HEADER_BYTES;
+    int codeBytes = encoder.encodeValue(source, start, end, target, CodedValue.HEADER_BYTES);
+    int maxBytes = (end - start) - (end - start) / MIN_SAVING_DIVISOR - CodedValue.HEADER_BYTES;
     return codeBytes == SymbolEncoder.INCOMPRESSIBLE || codeBytes > maxBytes
         ? NOT_CODED
-        : TableRegistry.HEADER_BYTES + codeBytes;
+        : CodedValue.HEADER_BYTES + codeBytes;
   }
 }

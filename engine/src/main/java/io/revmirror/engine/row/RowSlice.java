@@ -1,5 +1,8 @@
 package io.revmirror.engine.row;
 
+import io.revmirror.engine.compress.CodedValue;
+import io.revmirror.engine.compress.ValueEncoder;
+import org.jspecify.annotations.Nullable;
 import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.engine.model.Limits;
 
@@ -100,6 +103,11 @@ public final class RowSlice {
     return new MalformedDataException(
         "row has keyLength %d and valueLength %d, limits %d and %d"
             .formatted(keyLength, valueLength, Limits.MAX_KEY_BYTES, Limits.MAX_VALUE_BYTES));
+  }
+
+  /** Returns the value as {@code encoder} codes it, or null if it does not. */
+  public @Nullable CodedValue encodeValue(ValueEncoder encoder) {
+    return encoder.encodeValue(buffer, keyOffset, keyLength, valueOffset, valueLength);
   }
 
   public int getDataBytes() {

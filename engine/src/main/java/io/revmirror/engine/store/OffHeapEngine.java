@@ -60,7 +60,7 @@ public final class OffHeapEngine implements Engine {
     this.memory = memory;
     this.writer = writer;
     compactor = new Compactor(memory);
-    memoryGuard = new ResourceGuard("engine", memory::freeAll);
+    memoryGuard = new ResourceGuard("engine", memory.createReleaser());
     publishedState = writer.captureState();
     writerPin = memory.pins().pinEpoch(Pin.MAX_EPOCH);
     writerView = new WriterView(this, writerPin, publishedState);
@@ -94,6 +94,7 @@ public final class OffHeapEngine implements Engine {
   @Override
   public synchronized void compressValues(CompressionPolicy policy, Executor trainingExecutor) {
     memory.learner().setPolicy(policy, trainingExecutor);
+    memory.deferredRows().setMaxBytes(policy.maxDeferredBytes());
   }
 
   @Override
@@ -226,9 +227,11 @@ public final class OffHeapEngine implements Engine {
       long compactionSteps = forceReclamation ? IDLE_COMPACTION_STEPS : countDueCompactionSteps();
       hasPartialWrite = true;
       hasWork |= writer.reclaimGarbage(maxBytes);
-      if (compactor.pollSchedule()
-          && memory.reclaimer().computeRetiredBytes() <= maxBytes / COMPACTION_RETENTION_DIVISOR) {
+      if (compactor.pollSchedule() && canRelocate(maxBytes)) {
         hasWork |= compactor.runSteps(compactionSteps);
+      }
+      if (forceReclamation && canRelocate(maxBytes)) {
+        hasWork |= compactor.encodeDeferredRows();
       }
       hasPartialWrite = false;
       retainedBytes = memory.reclaimer().computeRetiredBytes() + memory.history().getTotalBytes();
@@ -236,6 +239,10 @@ public final class OffHeapEngine implements Engine {
     writerView.setState(state);
     memoryUsage = memory.measureUsage(retainedBytes);
     return hasWork;
+  }
+
+  private boolean canRelocate(long maxRetainedBytes) {
+    return memory.reclaimer().computeRetiredBytes() <= maxRetainedBytes / COMPACTION_RETENTION_DIVISOR;
   }
 
   private long countDueCompactionSteps() {

@@ -111,7 +111,7 @@ public final class StateImporter {
     NativeRegions.freeRegion(keyHashTable, (long) rowCount * Long.BYTES);
     if (!isEngineBuilt) {
       mergeAllocators();
-      memory.freeAll();
+      memory.createReleaser().run();
     }
     chunksByIndex.clear();
   }

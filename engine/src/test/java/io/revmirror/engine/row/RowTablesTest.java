@@ -3,9 +3,6 @@ package io.revmirror.engine.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.engine.KeyShape;
-import io.revmirror.engine.compress.TableLearner;
-import io.revmirror.engine.compress.TableRegistry;
-import io.revmirror.engine.compress.ValueEncoder;
 import io.revmirror.engine.memory.BlockAllocator;
 import io.revmirror.engine.memory.NativeMemory;
 import io.revmirror.engine.reclaim.PinTable;
@@ -31,8 +28,6 @@ class RowTablesTest {
   private final SplittableRandom random = new SplittableRandom(1);
   private final List<Long> versions = new ArrayList<>();
   private int keyCount;
-
-  private final ValueEncoder encoder = new ValueEncoder(new TableLearner(new TableRegistry()));
 
   @Test
   void tablesFollowTheRowCountAndFreeBlocksOnlyThroughTheReclaimer() {
@@ -60,8 +55,7 @@ class RowTablesTest {
     byte[] key = KeyShape.DECIMAL.createKey(keyCount++);
     int rowId = rowIds.allocateRowId();
     RowSlice row = new RowSlice(key, 0, key.length, 0, 0, 1, 1, 1);
-    long version =
-        RowVersion.createVersion(rowAllocator, encoder, row, 0, rowId, NativeMemory.NULL);
+    long version = RowVersion.createVersion(rowAllocator, row, null, 0, rowId, NativeMemory.NULL);
     rowIds.setNewestVersion(rowId, version);
     hashTable.insertVersion(hashTable.hashKeyOf(version), version);
     versions.add(version);
