@@ -1,15 +1,14 @@
 package io.revmirror.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.withinPercentage;
 
-import java.lang.ref.WeakReference;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.compress.CompressionPolicy;
 import io.revmirror.engine.compress.TableRegistry;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.snapshot.EncodedSnapshot;
 import io.revmirror.engine.store.OffHeapEngine;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -22,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares an engine that compresses its values with the model, and with one that does not. */
 class CompressionTest {
-  private static final CompressionPolicy POLICY = new CompressionPolicy(32 << 10, 256 << 10);
+  private static final CompressionPolicy POLICY = new CompressionPolicy(32 << 10);
   private static final int ROW_COUNT = 20_000;
 
   private record OpenView(EngineView view, ModelState expected) {}
@@ -105,21 +104,6 @@ class CompressionTest {
     oldView.close();
     assertThat(getUsedBytes(compressed)).isLessThan(getUsedBytes(plain) * 2 / 3);
     assertThat(countTables(compressed)).isOne();
-  }
-
-  @Test
-  void updatesAreCodedLaterWithinABound() {
-    compressed.compressValues(POLICY, Runnable::run);
-    writeAllRows(() -> createJson("owner"));
-    writeAllRows(() -> createJson("owner"));
-    long codedBytes = getUsedBytes(compressed);
-
-    writeAllRows(() -> createJson("owner"));
-
-    assertThat(compressed.getMemoryUsage().allocatedBytes() - codedBytes)
-        .isBetween(POLICY.maxDeferredBytes() / 2, POLICY.maxDeferredBytes() * 3 / 2);
-    assertThat(getUsedBytes(compressed)).isCloseTo(codedBytes, withinPercentage(1));
-    history.getModel().assertMatches(compressed.getWriterView());
   }
 
   @Test

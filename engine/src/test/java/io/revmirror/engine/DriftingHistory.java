@@ -12,7 +12,7 @@ import java.util.SplittableRandom;
  */
 public final class DriftingHistory {
   /** Small enough for a new table every 128 KiB. */
-  public static final CompressionPolicy POLICY = new CompressionPolicy(1024, 16 << 10);
+  public static final CompressionPolicy POLICY = new CompressionPolicy(1024);
 
   private static final int PREFIX_COUNT = 5;
   private static final int REWRITTEN_KEY_COUNT = 2000;

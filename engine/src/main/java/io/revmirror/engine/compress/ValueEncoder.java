@@ -35,7 +35,8 @@ public final class ValueEncoder {
 
   /** Returns the coded value, valid until the next call, or null to store the value as it is. */
   @SuppressWarnings("ReferenceEquality")
-  public @Nullable CodedValue encodeValue(byte[] buffer, int keyOffset, int keyLength, int offset, int length) {
+  public @Nullable CodedValue encodeValue(
+      byte[] buffer, int keyOffset, int keyLength, int offset, int length) {
     int unitBytes = learner.getSampleBytes();
     if (unitBytes == 0 || length < MIN_VALUE_BYTES || length > MAX_VALUE_BYTES) {
       return null;

@@ -1,10 +1,10 @@
 package io.revmirror.engine.row;
 
+import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.engine.compress.CodedValue;
 import io.revmirror.engine.compress.ValueEncoder;
-import org.jspecify.annotations.Nullable;
-import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.engine.model.Limits;
+import org.jspecify.annotations.Nullable;
 
 /** A row whose key and value are slices of a borrowed {@code buffer}. Reusable. */
 public final class RowSlice {

@@ -64,7 +64,8 @@ public final class ChunkImporter {
     long keyHash = Digests.hashKey(row);
     long digestTerm = Digests.computeRowTerm(keyHash, row);
     long version =
-        RowVersion.createVersion(rowAllocator, row, row.encodeValue(encoder), digestTerm, rank, NativeMemory.NULL);
+        RowVersion.createVersion(
+            rowAllocator, row, row.encodeValue(encoder), digestTerm, rank, NativeMemory.NULL);
     tableReferences[RowVersion.getTableId(version)]++;
     previousVersion = version;
     memory.rowIds().setNewestVersion(rank, version);

@@ -31,14 +31,12 @@ final class Compactor {
   private static final int ROW_BYTES_PER_TOLERATED_BYTE = 8;
 
   private final EngineMemory memory;
-  private final VersionRelocator deferredRowRelocator;
   private final Queue<Task> tasks = new ArrayDeque<>();
   private BooleanSupplier schedule = () -> true;
   private boolean isActive;
 
   Compactor(EngineMemory memory) {
     this.memory = memory;
-    deferredRowRelocator = new VersionRelocator(memory, 0);
   }
 
   void setSchedule(BooleanSupplier value) {
@@ -73,15 +71,6 @@ final class Compactor {
       }
     }
     return true;
-  }
-
-  /** Codes a few of the {@link DeferredRows}, and returns whether there were any. */
-  boolean encodeDeferredRows() {
-    boolean hasRows = !memory.deferredRows().isEmpty();
-    if (hasRows) {
-      deferredRowRelocator.encodeDeferredRows();
-    }
-    return hasRows;
   }
 
   private boolean tryBeginPass() {

@@ -94,7 +94,6 @@ public final class OffHeapEngine implements Engine {
   @Override
   public synchronized void compressValues(CompressionPolicy policy, Executor trainingExecutor) {
     memory.learner().setPolicy(policy, trainingExecutor);
-    memory.deferredRows().setMaxBytes(policy.maxDeferredBytes());
   }
 
   @Override
@@ -227,11 +226,9 @@ public final class OffHeapEngine implements Engine {
       long compactionSteps = forceReclamation ? IDLE_COMPACTION_STEPS : countDueCompactionSteps();
       hasPartialWrite = true;
       hasWork |= writer.reclaimGarbage(maxBytes);
-      if (compactor.pollSchedule() && canRelocate(maxBytes)) {
+      if (compactor.pollSchedule()
+          && memory.reclaimer().computeRetiredBytes() <= maxBytes / COMPACTION_RETENTION_DIVISOR) {
         hasWork |= compactor.runSteps(compactionSteps);
-      }
-      if (forceReclamation && canRelocate(maxBytes)) {
-        hasWork |= compactor.encodeDeferredRows();
       }
       hasPartialWrite = false;
       retainedBytes = memory.reclaimer().computeRetiredBytes() + memory.history().getTotalBytes();
@@ -239,10 +236,6 @@ public final class OffHeapEngine implements Engine {
     writerView.setState(state);
     memoryUsage = memory.measureUsage(retainedBytes);
     return hasWork;
-  }
-
-  private boolean canRelocate(long maxRetainedBytes) {
-    return memory.reclaimer().computeRetiredBytes() <= maxRetainedBytes / COMPACTION_RETENTION_DIVISOR;
   }
 
   private long countDueCompactionSteps() {

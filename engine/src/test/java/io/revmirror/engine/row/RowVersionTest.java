@@ -24,7 +24,7 @@ class RowVersionTest {
     BlockAllocator allocator = new BlockAllocator();
     TableRegistry tables = new TableRegistry();
     TableLearner learner = new TableLearner(tables);
-    learner.setPolicy(new CompressionPolicy(16 << 10, 0), Runnable::run);
+    learner.setPolicy(new CompressionPolicy(16 << 10), Runnable::run);
     ValueEncoder encoder = new ValueEncoder(learner);
     int codedCount = 0;
     long[] blocks = new long[100];
@@ -47,7 +47,8 @@ class RowVersionTest {
               nextNumber(random),
               nextNumber(random));
       long version =
-          RowVersion.createVersion(allocator, row, row.encodeValue(encoder), ~step, step, HIGHEST_ADDRESS);
+          RowVersion.createVersion(
+              allocator, row, row.encodeValue(encoder), ~step, step, HIGHEST_ADDRESS);
       if (random.nextBoolean()) {
         long original = version;
         version = RowVersion.copyVersion(allocator, original);
