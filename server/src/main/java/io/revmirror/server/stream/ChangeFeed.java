@@ -49,6 +49,7 @@ public final class ChangeFeed implements History {
   private final SessionSubscriptions sessions = new SessionSubscriptions();
   private volatile BatchSlicer slicer = BatchSlicer.EMPTY;
   private volatile Head head = new Head(Engine.INITIAL_REVISION, 0);
+  private volatile long appendedBytes;
   private volatile long storedRevision;
   private volatile long compactedRevision;
   private volatile long checkpointRevision;
@@ -88,9 +89,11 @@ public final class ChangeFeed implements History {
   }
 
   /** Appends an applied batch whose log write has been submitted. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the core loop writes.
   public void appendBatch(ChangeBatch batch) {
     if (batch.hasCommits()) {
       recentBatches.addBatch(batch);
+      appendedBytes += batch.getBytes().length;
       head = new Head(batch.getRevision(), batch.getHistoryHash());
       sessions.notifySubscriptions(batch);
       groups.forEach(group -> group.onBatch(batch));
@@ -238,6 +241,15 @@ public final class ChangeFeed implements History {
         .filter(index -> index != Scope.NOT_FOUND)
         .forEach(index -> counts[index]++);
     return counts;
+  }
+
+  long getAppendedBytes() {
+    return appendedBytes;
+  }
+
+  /** Further behind, a subscriber may soon have to decode and slice each batch by itself. */
+  long getMaxCoalescedBytes() {
+    return recentBatches.getMaxSharedBytes() / 2;
   }
 
   long getNanoTime() {

@@ -38,6 +38,11 @@ final class RecentBatches {
     sharedBytes += getChargedBytes(batch);
   }
 
+  /** Thread-safe. Returns the size of the newest batches whose objects all readers share. */
+  long getMaxSharedBytes() {
+    return maxSharedBytes;
+  }
+
   void clear() {
     batchesByRevision.clear();
     sharedBytes = 0;

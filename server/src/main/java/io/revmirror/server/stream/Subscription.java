@@ -65,6 +65,9 @@ public final class Subscription {
   /** Of the last delivery that was more than an advance. */
   private long changeDeliveryNanos;
 
+  /** The feed's {@code getAppendedBytes} at the last {@link #resume}. */
+  private long resumedBytes;
+
   // Written by the core loop.
   private volatile long ownRevision;
   private volatile long previousOwnCommitNanos;
@@ -102,6 +105,7 @@ public final class Subscription {
   public void resume() {
     group.getLoop().checkThread();
     long feedRevision = feed.getRevision();
+    resumedBytes = feed.getAppendedBytes();
     long initialSentRevision = getSentRevision();
     boolean hasLogBatches = !batchesFromLog.isEmpty();
     int deliveredBytes = 0;
@@ -200,7 +204,7 @@ public final class Subscription {
   /** Returns false if batches have to wait because of a recent delivery. */
   boolean tryResumeIfDue(long intervalNanos, long nowNanos) {
     if (nowNanos - deliveryNanos < intervalNanos
-        || (nowNanos - changeDeliveryNanos < READER_INTERVAL_NANOS && isReader(nowNanos))) {
+        || (nowNanos - changeDeliveryNanos < READER_INTERVAL_NANOS && allowsReaderInterval(nowNanos))) {
       return revision >= feed.getRevision();
     }
     resume();
@@ -226,9 +230,10 @@ public final class Subscription {
     feed.getSessions().removeSubscription(awaitedSessionId, this);
   }
 
-  private boolean isReader(long nowNanos) {
+  private boolean allowsReaderInterval(long nowNanos) {
     return subscriber.isDominatedByWakeUps()
-        && nowNanos - previousOwnCommitNanos >= WRITER_TIMEOUT_NANOS;
+        && nowNanos - previousOwnCommitNanos >= WRITER_TIMEOUT_NANOS
+        && feed.getAppendedBytes() - resumedBytes < feed.getMaxCoalescedBytes();
   }
 
   private long getSentRevision() {

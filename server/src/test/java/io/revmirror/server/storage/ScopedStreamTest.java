@@ -93,12 +93,25 @@ class ScopedStreamTest extends StorageTestBase {
         .isEqualTo(LongStream.rangeClosed(20, 29).boxed().toList());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void changesCoalesceOnlyWhileTheFeedSharesTheirBatches(boolean hasDefaultBuffer)
+      throws IOException {
+    if (hasDefaultBuffer) {
+      restartWithDefaultConfig();
+    }
+    subscribe(5, Subscribe.Mode.REPLICA);
+
+    node.commitThrough(29);
+    scheduler.runForMillis(10);
+
+    assertThat(connection.getSentBatches().getLast().getRevision() < 29)
+        .isEqualTo(hasDefaultBuffer);
+  }
+
   @Test
   void compressedFramesHoldTheSameChain() throws IOException {
-    node.config = StorageConfig.createDefault(node.config.dataDirectory());
-    node.restart();
-    node.applyThrough(5);
-    declareKeyspace();
+    restartWithDefaultConfig();
 
     node.commitThrough(35);
     subscribe(5, Subscribe.Mode.COMPRESSED_REPLICA).addDemand(new StreamDemand(35, 0));
@@ -166,6 +179,13 @@ class ScopedStreamTest extends StorageTestBase {
 
     assertThat(author.getSentBatches()).extracting(ChangeBatch::getRevision).containsExactly(6L);
     assertThat(stranger.getSentBatches()).isEmpty();
+  }
+
+  private void restartWithDefaultConfig() throws IOException {
+    node.config = StorageConfig.createDefault(node.config.dataDirectory());
+    node.restart();
+    node.applyThrough(5);
+    declareKeyspace();
   }
 
   private TestConnection subscribeToSession(String identityName) {
