@@ -70,7 +70,7 @@ final class Regions {
                     basePort + index, roundTripMillis, new AtomicLong(), region.receivedBytes()));
         server.add("--members=" + (index + 1) + "=" + region.endpoints().getLast());
       }
-      if (mode.equals("replicas")) {
+      if (!mode.equals("direct")) {
         replicas.add(
             startChild(new ProcessBuilder(server).redirectOutput(ProcessBuilder.Redirect.DISCARD)));
         String proxy = openProxy(port, roundTripMillis, region.receivedBytes(), new AtomicLong());
@@ -110,10 +110,11 @@ final class Regions {
     }
     Thread.sleep(Duration.ofSeconds(WARM_UP_SECONDS));
     observeRegions("healthy", regions, MEASURED_SECONDS / 2);
-    for (Process replica : replicas) {
+    boolean isPaused = mode.equals("paused");
+    for (Process replica : isPaused ? replicas : List.<Process>of()) {
       new ProcessBuilder("kill", "-STOP", "" + replica.pid()).start().waitFor();
     }
-    observeRegions(replicas.isEmpty() ? "healthy" : "paused", regions, MEASURED_SECONDS / 2);
+    observeRegions(isPaused ? "paused" : "healthy", regions, MEASURED_SECONDS / 2);
     output
         .lines()
         .filter(line -> line.contains("p99_ms") && line.contains("rate"))

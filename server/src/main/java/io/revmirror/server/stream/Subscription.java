@@ -204,7 +204,8 @@ public final class Subscription {
   /** Returns false if batches have to wait because of a recent delivery. */
   boolean tryResumeIfDue(long intervalNanos, long nowNanos) {
     if (nowNanos - deliveryNanos < intervalNanos
-        || (nowNanos - changeDeliveryNanos < READER_INTERVAL_NANOS && allowsReaderInterval(nowNanos))) {
+        || (nowNanos - changeDeliveryNanos < READER_INTERVAL_NANOS
+            && allowsReaderInterval(nowNanos))) {
       return revision >= feed.getRevision();
     }
     resume();
