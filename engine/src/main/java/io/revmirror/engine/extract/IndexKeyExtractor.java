@@ -144,7 +144,7 @@ public final class IndexKeyExtractor {
     if (rules == IndexRules.LEGACY
         || (valuesByField.size() == 1 && valuesByField.getFirst().size() == 1)
         || valuesByField.getFirst().isEmpty()) {
-      return valuesByField.contains(List.of())
+      return KeyProduct.hasEmptyList(valuesByField)
           ? IndexKeyList.createEmpty()
           : multiplyFields(row, valuesByField);
     }

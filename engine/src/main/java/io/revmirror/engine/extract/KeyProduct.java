@@ -21,7 +21,7 @@ record KeyProduct(List<List<byte[]>> factors, int terminatorLength) {
 
   /** Returns the product in which each field without a value is null. The first must have one. */
   static KeyProduct fromFields(IndexSpec spec, List<List<byte[]>> valuesByField) {
-    if (!valuesByField.contains(List.of())) {
+    if (!hasEmptyList(valuesByField)) {
       return new KeyProduct(valuesByField, 0);
     }
     List<List<byte[]>> factors = new ArrayList<>(valuesByField);
@@ -98,6 +98,15 @@ record KeyProduct(List<List<byte[]>> factors, int terminatorLength) {
       offset += encoding.length;
     }
     indexKeys.add(indexKey);
+  }
+
+  static boolean hasEmptyList(List<List<byte[]>> valuesByField) {
+    for (List<byte[]> values : valuesByField) {
+      if (values.isEmpty()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   static List<byte[]> sortDistinct(List<byte[]> values) {

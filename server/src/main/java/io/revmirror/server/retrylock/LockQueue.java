@@ -62,7 +62,7 @@ final class LockQueue {
   private final List<Long> cooldownsNanos = new ArrayList<>();
 
   /** What the lock's holder read, or null while the lock is free. */
-  private @Nullable KeyRange lockedRange;
+  private @Nullable LockRange lockedRange;
 
   /** Whether the lock's holder has yet to end its retry lock, so that writes can wait for that. */
   private boolean acceptsDeferredWrites;
@@ -165,7 +165,7 @@ final class LockQueue {
     return lockedRange == null ? lockRequests.peek() : null;
   }
 
-  void acquireLock(KeyRange readRange) {
+  void acquireLock(LockRange readRange) {
     lockedRange = readRange;
     acceptsDeferredWrites = true;
   }
@@ -175,13 +175,17 @@ final class LockQueue {
     return lockRequests.element().waiter().estimate.deadlineNanos();
   }
 
+  boolean hasRangeLock() {
+    return lockedRange != null && !lockedRange.isSingleKey();
+  }
+
   boolean hasEscalatedHolder() {
     return lockedRange != null && lockRequests.element().waiter().isEscalated;
   }
 
   /** Returns whether a change at {@code position} would make the holder conflict again. */
   boolean isLocked(byte[] position) {
-    return lockedRange != null && lockedRange.contains(position);
+    return lockedRange != null && lockedRange.range().contains(position);
   }
 
   /** Returns the reads of the holder of {@link LockRanges#ALL_READS}, or null if it has none. */
@@ -192,7 +196,7 @@ final class LockQueue {
   /** Returns the row keys that the holder has locked, or null if there are none. */
   @Nullable RangeSet findLockedRowKeys() {
     if (lockedRange != null && start.space() == Keys.ROW_SPACE) {
-      return new RangeSet(List.of(lockedRange));
+      return new RangeSet(List.of(lockedRange.range()));
     }
     SortedReads reads = start.space() == LockRanges.ALL_READS.space() ? findLockedReads() : null;
     return reads == null ? null : reads.rangesBySpace().get(Keys.ROW_SPACE);
@@ -211,6 +215,9 @@ final class LockQueue {
   /** No write is deferred from now until the next holder acquires the lock. */
   List<Operation> drainDeferredWrites() {
     acceptsDeferredWrites = false;
+    if (deferredWrites.isEmpty()) {
+      return List.of();
+    }
     List<Operation> released = new ArrayList<>(deferredWrites.size());
     deferredWrites.forEach(write -> released.add(write.operation()));
     deferredWrites.clear();

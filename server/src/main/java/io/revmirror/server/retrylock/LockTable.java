@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link LockQueue} of every key or range that has waiters, a holder or a cooldown. */
 final class LockTable {
-  private static final SpaceKey ALL_READS_START = getStart(LockRanges.ALL_READS);
+  private static final SpaceKey ALL_READS_START = LockRange.of(LockRanges.ALL_READS).start();
 
   private final Map<SpaceKey, LockQueue> queues = new LinkedHashMap<>();
 
@@ -51,9 +51,12 @@ final class LockTable {
   }
 
   /** Returns the queue of {@code range}, which is created if there is none. */
-  LockQueue openQueue(ReadRange range) {
-    LockQueue queue =
-        queues.computeIfAbsent(getStart(range), start -> new LockQueue(start, findEnd(range)));
+  LockQueue openQueue(LockRange range) {
+    LockQueue queue = queues.get(range.start());
+    if (queue == null) {
+      queue = new LockQueue(range.start(), range.end());
+      queues.put(queue.start, queue);
+    }
     if (queue.end != null) {
       rangeQueuesByEnd.putIfAbsent(queue.end, queue);
     }
@@ -64,32 +67,50 @@ final class LockTable {
    * Moves the start of each range without a queue to that of a queue with its end, if there is one.
    * Limited reverse scans of one range differ in their starts, but must wait in one queue.
    */
-  NavigableSet<ReadRange> alignRanges(NavigableSet<ReadRange> ranges) {
-    NavigableSet<ReadRange> aligned = new TreeSet<>(LockRanges.BY_START);
-    for (ReadRange range : ranges) {
-      LockQueue queue =
-          queues.containsKey(getStart(range)) ? null : rangeQueuesByEnd.get(findEnd(range));
+  List<LockRange> alignRanges(List<LockRange> ranges) {
+    for (LockRange range : ranges) {
+      if (findQueueToJoin(range) != null) {
+        return moveStarts(ranges);
+      }
+    }
+    return ranges;
+  }
+
+  private List<LockRange> moveStarts(List<LockRange> ranges) {
+    NavigableSet<LockRange> aligned = new TreeSet<>(Comparator.comparing(LockRange::start));
+    for (LockRange range : ranges) {
+      LockQueue queue = findQueueToJoin(range);
       aligned.add(
           queue == null
               ? range
-              : new ReadRange(
-                  range.space(),
-                  new KeyRange(queue.start.key().bytes(), range.range().toExclusive())));
+              : LockRange.of(
+                  new ReadRange(
+                      range.start().space(),
+                      new KeyRange(queue.start.key().bytes(), range.range().toExclusive()))));
     }
-    return aligned;
+    return List.copyOf(aligned);
   }
 
-  LockQueue openLongestQueue(Collection<ReadRange> ranges) {
-    return openQueue(Collections.max(ranges, Comparator.comparingInt(this::getQueueLength)));
+  LockQueue openLongestQueue(List<LockRange> ranges) {
+    LockRange longest = ranges.getFirst();
+    int maxLength = 0;
+    for (LockRange range : ranges) {
+      LockQueue queue = queues.get(range.start());
+      if (queue != null && queue.getLength() > maxLength) {
+        longest = range;
+        maxLength = queue.getLength();
+      }
+    }
+    return openQueue(longest);
   }
 
-  @Nullable LockQueue findSlowRangeQueue(Collection<ReadRange> ranges) {
-    for (ReadRange range : ranges) {
-      SpaceKey position = slowRangeQueues.ceilingKey(getStart(range));
+  @Nullable LockQueue findSlowRangeQueue(List<LockRange> ranges) {
+    for (LockRange range : ranges) {
+      SpaceKey position = slowRangeQueues.ceilingKey(range.start());
       if (position != null
-          && position.space() == range.space()
+          && position.space() == range.start().space()
           && range.range().contains(position.key().bytes())
-          && !isSingleKey(range.range())) {
+          && !range.isSingleKey()) {
         return slowRangeQueues.get(position);
       }
     }
@@ -97,7 +118,7 @@ final class LockTable {
   }
 
   /** Like {@link #findSlowRangeQueue}, but creates a queue at {@code position} if there is none. */
-  LockQueue openSlowRangeQueue(Collection<ReadRange> ranges, SpaceKey position) {
+  LockQueue openSlowRangeQueue(List<LockRange> ranges, SpaceKey position) {
     LockQueue queue = findSlowRangeQueue(ranges);
     return queue != null
         ? queue
@@ -108,8 +129,8 @@ final class LockTable {
     if (waiter.queue.hasCooldownFor(waiter.estimate)) {
       return waiter.queue;
     }
-    for (ReadRange range : waiter.ranges) {
-      LockQueue queue = queues.get(getStart(range));
+    for (LockRange range : waiter.ranges) {
+      LockQueue queue = queues.get(range.start());
       if (queue != null && queue.hasCooldownFor(waiter.estimate)) {
         return queue;
       }
@@ -117,11 +138,10 @@ final class LockTable {
     return null;
   }
 
-  void acquireLock(LockQueue queue, KeyRange range) {
+  void acquireLock(LockQueue queue, LockRange range) {
     queue.acquireLock(range);
-    boolean isSingleKey = isSingleKey(range);
-    queue.hashSlot = lockedHashes.addLock(queue.start.space(), range, isSingleKey);
-    if (!isSingleKey) {
+    queue.hashSlot = lockedHashes.addLock(range);
+    if (!range.isSingleKey()) {
       rangeLocks.put(queue.start, queue);
       if (queue.hasEscalatedHolder()) {
         escalatedRangeLocks.add(queue);
@@ -136,18 +156,29 @@ final class LockTable {
   }
 
   void releaseLock(LockQueue queue) {
+    if (queue.hasRangeLock()) {
+      rangeLocks.remove(queue.start);
+      if (queue.hasEscalatedHolder()) {
+        escalatedRangeLocks.remove(queue);
+      }
+    }
     queue.releaseLock();
     removeLockedHash(queue);
-    rangeLocks.remove(queue.start);
-    escalatedRangeLocks.remove(queue);
   }
 
   void removeIfIdle(LockQueue queue) {
     if (queue.isIdle()) {
       queues.remove(queue.start, queue);
-      rangeQueuesByEnd.remove(queue.end, queue);
+      if (queue.end != null) {
+        rangeQueuesByEnd.remove(queue.end, queue);
+      }
       slowRangeQueues.remove(queue.start, queue);
     }
+  }
+
+  /** Returns false only if {@link #tryDeferWrite} would find no queue. */
+  boolean mayDeferWrite(ChangeSet changes) {
+    return changes.hasRangeDeletion() || lockedHashes.mayChangeLockedPosition(changes);
   }
 
   /**
@@ -220,29 +251,15 @@ final class LockTable {
   private boolean tryDeferInQueue(
       LockQueue queue, SpaceKey position, Predicate<LockQueue> deferral) {
     boolean isDeferred = deferral.test(queue);
-    if (isDeferred && queue.deferredPosition == null && rangeLocks.containsKey(queue.start)) {
+    if (isDeferred && queue.deferredPosition == null && queue.hasRangeLock()) {
       queue.deferredPosition = position;
     }
     return isDeferred;
   }
 
-  private static boolean isSingleKey(KeyRange range) {
-    return range.equals(KeyRange.ofKey(range.from()));
-  }
-
-  private static @Nullable SpaceKey findEnd(ReadRange range) {
-    byte[] end = range.range().toExclusive();
-    return isSingleKey(range.range())
+  private @Nullable LockQueue findQueueToJoin(LockRange range) {
+    return range.isSingleKey() || queues.containsKey(range.start())
         ? null
-        : new SpaceKey(range.space(), end == null ? new byte[0] : end);
-  }
-
-  private static SpaceKey getStart(ReadRange range) {
-    return new SpaceKey(range.space(), range.range().from());
-  }
-
-  private int getQueueLength(ReadRange range) {
-    LockQueue queue = queues.get(getStart(range));
-    return queue == null ? 0 : queue.getLength();
+        : rangeQueuesByEnd.get(range.end());
   }
 }

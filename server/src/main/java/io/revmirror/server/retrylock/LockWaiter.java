@@ -1,5 +1,6 @@
 package io.revmirror.server.retrylock;
 
+import java.util.List;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.Conflict;
 import io.revmirror.protocol.commit.ReadRange;
@@ -25,8 +26,8 @@ final class LockWaiter {
   final long sessionId;
   final RetryEstimate estimate;
 
-  /** The keys and ranges that it locks. */
-  final NavigableSet<ReadRange> ranges;
+  /** The keys and ranges that it locks, by their starts. */
+  final List<LockRange> ranges;
 
   /** What {@link LockRanges#ALL_READS} stands for, if it locks that. */
   final @Nullable SortedReads allReads;
@@ -42,6 +43,9 @@ final class LockWaiter {
   /** The queue in which it waits to be promoted. */
   LockQueue queue;
 
+  /** Whether it has neither acquired its locks nor been answered. */
+  private boolean isWaiting = true;
+
   private final long priorityDeadlineNanos;
   private final long sequenceNumber;
   private final long initialPromotionCount;
@@ -51,7 +55,7 @@ final class LockWaiter {
       CommitRequest request,
       long sequenceNumber,
       RetryEstimate estimate,
-      NavigableSet<ReadRange> ranges,
+      List<LockRange> ranges,
       @Nullable SortedReads allReads,
       RecentChange change,
       boolean isEscalated,
@@ -80,9 +84,16 @@ final class LockWaiter {
     this.timeout = timeout;
   }
 
-  void cancelTimeout() {
+  boolean isWaiting() {
+    return isWaiting;
+  }
+
+  /** Ends the wait, and returns whether it had a timeout. */
+  boolean endWait() {
+    isWaiting = false;
     if (timeout != null) {
       timeout.cancel();
     }
+    return timeout != null;
   }
 }

@@ -1,5 +1,6 @@
 package io.revmirror.server.retrylock;
 
+import java.util.ArrayList;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.protocol.ErrorCode;
@@ -57,7 +58,7 @@ public final class RetryLockManager {
   private final LockTable locks;
   private final SlowHolderPolicy policy = new SlowHolderPolicy();
 
-  /** The waiters that hold no lock yet. */
+  /** The waiters that could not acquire their locks at once, and hold none yet. */
   private final Set<LockWaiter> waiters = new LinkedHashSet<>();
 
   /** The holders whose retry lock has ended and whose ranges are about to be released, by token. */
@@ -103,7 +104,11 @@ public final class RetryLockManager {
       RecentChange change,
       boolean heldLock,
       ReplyReceiver receiver) {
-    NavigableSet<ReadRange> ranges = heldLock ? reads : locks.alignRanges(reads);
+    List<LockRange> unaligned = new ArrayList<>(reads.size());
+    for (ReadRange read : reads) {
+      unaligned.add(LockRange.of(read));
+    }
+    List<LockRange> ranges = heldLock ? unaligned : locks.alignRanges(unaligned);
     RetryEstimate estimate = RetryEstimate.fromRequest(request, getElapsedNanos());
     LockQueue slowQueue = policy.hasSlowBody(estimate) ? locks.findSlowRangeQueue(ranges) : null;
     LockQueue queue = slowQueue != null ? slowQueue : locks.openLongestQueue(ranges);
@@ -117,11 +122,11 @@ public final class RetryLockManager {
     LockWaiter waiter =
         new LockWaiter(
             request, waiterCount++, estimate, ranges, allReads, change, heldLock, receiver, queue);
-    waiters.add(waiter);
     queue.addWaiter(waiter);
     // Only this waiter can begin a turn now, and nothing it read changed after that revision.
     promoteNextWaiter(queue, change.revision());
-    if (waiters.contains(waiter)) {
+    if (waiter.isWaiting()) {
+      waiters.add(waiter);
       waiter.setTimeout(coreLoop.schedule(getMaxWaitNanos(estimate), () -> onWaitTimeout(waiter)));
       receiver.onDeferred();
     }
@@ -158,6 +163,9 @@ public final class RetryLockManager {
     RetryEstimate estimate = RetryEstimate.fromRequest(request, nowNanos);
     if (checkCount == 0) {
       policy.recordCommit(estimate);
+    }
+    if (!locks.mayDeferWrite(changes)) {
+      return false;
     }
     LockRequest holder = endedHolders.get(request.grantToken());
     boolean yieldsToAnyAge = checkCount == 1 && (holder == null || !holder.waiter().isEscalated);
@@ -242,8 +250,9 @@ public final class RetryLockManager {
   }
 
   private void endWait(LockWaiter waiter) {
-    waiters.remove(waiter);
-    waiter.cancelTimeout();
+    if (waiter.endWait()) {
+      waiters.remove(waiter);
+    }
   }
 
   private void requestLocks(LockWaiter waiter, long revision) {
@@ -252,9 +261,12 @@ public final class RetryLockManager {
       return;
     }
     waiter.queue.beginPromotion(getElapsedNanos());
-    var lockRequest =
-        new LockRequest(waiter, waiter.ranges.stream().map(locks::openQueue).toList());
-    lockRequest.queues().forEach(requested -> requested.addRequest(lockRequest));
+    var lockRequest = new LockRequest(waiter, new ArrayList<>(waiter.ranges.size()));
+    for (LockRange range : waiter.ranges) {
+      LockQueue queue = locks.openQueue(range);
+      lockRequest.queues().add(queue);
+      queue.addRequest(lockRequest);
+    }
     tryAcquireLocks(lockRequest, revision);
   }
 
@@ -267,8 +279,9 @@ public final class RetryLockManager {
       }
     }
     endWait(waiter);
-    Iterator<ReadRange> ranges = waiter.ranges.iterator();
-    lockRequest.queues().forEach(queue -> locks.acquireLock(queue, ranges.next().range()));
+    for (int index = 0; index < waiter.ranges.size(); index++) {
+      locks.acquireLock(lockRequest.queues().get(index), waiter.ranges.get(index));
+    }
     if (waiter.estimate.acceptsPendingRevision() || batcher.isApplied(revision)) {
       grantRetryLock(lockRequest, revision);
       return;

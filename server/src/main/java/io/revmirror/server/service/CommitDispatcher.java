@@ -1,5 +1,6 @@
 package io.revmirror.server.service;
 
+import io.revmirror.server.commit.CommitPipeline;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.commit.Admission;
 import io.revmirror.protocol.commit.CommitDeferred;
@@ -96,6 +97,13 @@ final class CommitDispatcher {
         PreparedWrites prepared = waiting.get(index).prepared;
         sum += prepared == null ? 0 : prepared.prefetchArrays();
       }
+      if (driver.getLeadership().hasPipeline()) {
+        CommitPipeline pipeline = driver.getLeadership().requirePipeline();
+        for (int index = start; index < end; index++) {
+          PreparedWrites prepared = waiting.get(index).prepared;
+          sum += prepared == null ? 0 : pipeline.prefetchChains(prepared);
+        }
+      }
       prefetchSum = sum;
       for (int index = start; index < end; index++) {
         Submission submission = waiting.get(index);
@@ -112,8 +120,7 @@ final class CommitDispatcher {
   private final class Submission implements ReplyReceiver {
     final Connection connection;
 
-    /** A copy, because that loop keeps writing the cache line of the connection. */
-    final EventLoop clientLoop;
+    final ReplyBatcher.Outbox outbox;
 
     final Requester requester;
     final Message request;
@@ -128,7 +135,7 @@ final class CommitDispatcher {
         @Nullable PreparedWrites prepared,
         ObjLongConsumer<Message> receiver) {
       this.connection = connection;
-      this.clientLoop = connection.getEventLoop();
+      this.outbox = replyBatcher.getOutbox(connection.getEventLoop());
       this.requester = requester;
       this.request = request;
       this.prepared = prepared;
@@ -137,7 +144,7 @@ final class CommitDispatcher {
 
     @Override
     public void accept(Message reply) {
-      replyBatcher.addReply(clientLoop, () -> receiver.accept(reply, submittedNanos));
+      outbox.addReply(() -> receiver.accept(reply, submittedNanos));
     }
 
     @Override
@@ -146,8 +153,7 @@ final class CommitDispatcher {
           && commit.admission() != null
           && commit.admission().isBusy()) {
         Message notice = new CommitDeferred(commit.transactionId());
-        replyBatcher.addReply(
-            clientLoop, () -> connection.send(Connection.PUSH_REQUEST_ID, notice));
+        outbox.addReply(() -> connection.send(Connection.PUSH_REQUEST_ID, notice));
       }
     }
 

@@ -1,5 +1,6 @@
 package io.revmirror.server.service;
 
+import java.util.concurrent.ConcurrentHashMap;
 import io.revmirror.protocol.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -11,24 +12,40 @@ import java.util.Map;
  * costs the core loop more than validating a transaction does. Confined to the core loop.
  */
 final class ReplyBatcher {
+  /** The replies for one client loop. */
+  final class Outbox {
+    private final EventLoop clientLoop;
+    private List<Runnable> replies = new ArrayList<>();
+
+    private Outbox(EventLoop clientLoop) {
+      this.clientLoop = clientLoop;
+    }
+
+    /** Runs {@code replySender} on the client loop, after those that were added earlier. */
+    void addReply(Runnable replySender) {
+      if (replies.isEmpty()) {
+        coreLoop.checkThread();
+        coreLoop.execute(this::flushReplies);
+      }
+      replies.add(replySender);
+    }
+
+    private void flushReplies() {
+      List<Runnable> flushed = replies;
+      replies = new ArrayList<>();
+      clientLoop.execute(() -> flushed.forEach(Runnable::run));
+    }
+  }
+
   private final EventLoop coreLoop;
-  private final Map<EventLoop, List<Runnable>> repliesByLoop = new LinkedHashMap<>();
+  private final Map<EventLoop, Outbox> outboxesByLoop = new ConcurrentHashMap<>();
 
   ReplyBatcher(EventLoop coreLoop) {
     this.coreLoop = coreLoop;
   }
 
-  /** Runs {@code replySender} on {@code clientLoop}, after those that were added earlier. */
-  void addReply(EventLoop clientLoop, Runnable replySender) {
-    coreLoop.checkThread();
-    if (repliesByLoop.isEmpty()) {
-      coreLoop.execute(this::flushReplies);
-    }
-    repliesByLoop.computeIfAbsent(clientLoop, _ -> new ArrayList<>()).add(replySender);
-  }
-
-  private void flushReplies() {
-    repliesByLoop.forEach((loop, replies) -> loop.execute(() -> replies.forEach(Runnable::run)));
-    repliesByLoop.clear();
+  /** Thread-safe. */
+  Outbox getOutbox(EventLoop clientLoop) {
+    return outboxesByLoop.computeIfAbsent(clientLoop, Outbox::new);
   }
 }

@@ -53,6 +53,9 @@ final class PrefixFilter {
   /** Returns false if {@code visitor} did. */
   private boolean visitPrefixes(byte[] buffer, int offset, int keyLength, PrefixVisitor visitor) {
     int maxLength = Math.min(keyLength, MAX_PREFIX_BYTES);
+    while (maxLength > 0 && buffer[offset + maxLength - 1] != '/') {
+      maxLength--;
+    }
     int prefixCount = 0;
     long hash = 0;
     for (int length = 1; length <= maxLength && prefixCount < MAX_PREFIX_COUNT; length++) {

@@ -26,6 +26,9 @@ public final class SessionTable {
   static final int FORMAT_VERSION_WITHOUT_SCOPES = 1;
 
   private final LinkedHashMap<Long, Session> sessions = new LinkedHashMap<>();
+  /** The last element of {@code sessions}, or null if unknown. A client's commits come in runs. */
+  private @Nullable Session mostRecentlyActive;
+
   private Object ownerToken = new Object();
   private long clockMillis;
   private long encodedBytes;
@@ -69,7 +72,9 @@ public final class SessionTable {
   }
 
   public @Nullable Session findSession(long sessionId) {
-    return sessions.get(sessionId);
+    return mostRecentlyActive != null && mostRecentlyActive.getId() == sessionId
+        ? mostRecentlyActive
+        : sessions.get(sessionId);
   }
 
   public @Nullable Session findLeastRecentlyActive() {
@@ -121,18 +126,22 @@ public final class SessionTable {
   }
 
   private void removeSession(long sessionId) {
+    mostRecentlyActive = null;
     Session removed = sessions.remove(sessionId);
     encodedBytes -= removed == null ? 0 : removed.getEncodedBytes();
   }
 
   /** Marks the session as active, and applies {@code update} to it. */
   private void updateSession(long sessionId, Consumer<Session> update) {
-    Session session = sessions.get(sessionId);
+    Session session = findSession(sessionId);
     if (session == null) {
       throw new IllegalStateException("session " + Long.toHexString(sessionId) + " is not open");
     }
     session = session.toWritable(ownerToken);
-    sessions.putLast(sessionId, session);
+    if (!session.equals(mostRecentlyActive)) {
+      sessions.putLast(sessionId, session);
+      mostRecentlyActive = session;
+    }
     session.setLastActiveMillis(clockMillis);
     encodedBytes -= session.getEncodedBytes();
     update.accept(session);

@@ -32,6 +32,9 @@ final class SessionSubscriptions {
   }
 
   void notifySubscriptions(ChangeBatch batch) {
+    if (subscriptionsBySession.isEmpty()) {
+      return; // Mirrors avoid the leader, whose core loop is the busiest.
+    }
     ChangeCursor cursor = batch.openCursor();
     while (cursor.nextCommit()) {
       List<Subscription> owners = subscriptionsBySession.get(cursor.getTransactionId().sessionId());

@@ -104,6 +104,7 @@ public final class CommitCostTable {
 
   /** Prints the median costs of {@code round}, which commits {@code transactionCount}. */
   static void printCosts(int leaderId, int transactionCount, Runnable round) {
+    System.out.println("measuring");
     List<Map<String, Usage>> samples =
         IntStream.rangeClosed(0, ROUND_COUNT)
             .mapToObj(
@@ -113,7 +114,8 @@ public final class CommitCostTable {
                 })
             .toList();
     for (String role : samples.getFirst().keySet()) {
-      List<Usage> totals = samples.stream().map(sample -> sample.get(role)).toList();
+      List<Usage> totals =
+          samples.stream().map(sample -> sample.getOrDefault(role, new Usage(0, 0))).toList();
       System.out.printf(
           "%-16s %6.2f us %6d bytes%n",
           role,

@@ -88,7 +88,6 @@ public final class LeaderCostTable {
 
   private void printCosts(int leaderId, int transactionCount) {
     commits.acquireUninterruptibly(WARM_UP_TRANSACTION_COUNT / COMMITS_PER_PERMIT);
-    System.out.println("measuring");
     CommitCostTable.printCosts(
         leaderId,
         transactionCount,
