@@ -44,7 +44,7 @@ final class BlockCache {
     if (blockCount % PREFETCH_GROUP_SIZE == 0) {
       for (int index = blockCount - PREFETCH_GROUP_SIZE; index < blockCount; index++) {
 
-        NativeMemory.prefetchLine(stack[index] - BlockAllocator.HEADER_BYTES);
+        BlockAllocator.prefetchHeader(stack[index]);
       }
     }
     totalBytes -= sizeBytes;

@@ -1,5 +1,6 @@
 package io.revmirror.engine.memory;
 
+import java.util.function.LongConsumer;
 import static io.revmirror.engine.memory.NativeMemory.NULL;
 import static io.revmirror.engine.memory.NativeMemory.getLong;
 import static io.revmirror.engine.memory.NativeMemory.putLong;
@@ -40,6 +41,16 @@ public final class LongQueue {
   /** Returns the oldest value of a non-empty queue. */
   public long getFirst() {
     return getLong(headBlock + headOffset);
+  }
+
+  /** Visits up to {@code maxCount} of the oldest values of a non-empty queue. Returns how many. */
+  public int visitFirstValues(int maxCount, LongConsumer visitor) {
+    int endOffset = headBlock == tailBlock ? tailOffset : LINK_OFFSET;
+    int count = Math.min(maxCount, (endOffset - headOffset) / Long.BYTES);
+    for (int index = 0; index < count; index++) {
+      visitor.accept(getLong(headBlock + headOffset + (long) index * Long.BYTES));
+    }
+    return count;
   }
 
   /** Removes and returns the oldest value of a non-empty queue. */

@@ -9,7 +9,10 @@ final class GarbageQueue {
   private static final GarbageKind[] KINDS = GarbageKind.values();
   private static final long KIND_MASK = 7;
 
+  private static final int PREFETCH_GROUP_SIZE = 32;
+
   private final LongQueue entries;
+  private int prefetchedCount;
   private long totalBytes;
 
   GarbageQueue(BlockAllocator allocator) {
@@ -24,6 +27,13 @@ final class GarbageQueue {
 
   /** Passes the oldest block of a non-empty queue to {@code consumer}. */
   void moveFirstTo(GarbageConsumer consumer) {
+    // A block that a history or a pin has retained is no longer cached, so the misses overlap.
+    if (prefetchedCount == 0) {
+      prefetchedCount =
+          entries.visitFirstValues(
+              PREFETCH_GROUP_SIZE, value -> BlockAllocator.prefetchHeader(value & ~KIND_MASK));
+    }
+    prefetchedCount--;
     long entry = entries.removeFirst();
     long block = entry & ~KIND_MASK;
     totalBytes -= BlockAllocator.getBlockBytes(block);
