@@ -1,5 +1,8 @@
 package io.revmirror.client.internal.sync;
 
+import org.jspecify.annotations.Nullable;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.client.internal.Futures;
@@ -25,10 +28,16 @@ final class StreamHedger {
   private static final int DEBT_FACTOR = 50;
   private static final long MAX_DEBT_NANOS = SECONDS.toNanos(5);
 
+  private record SentCommit(CompletableFuture<Boolean> arrival, long startNanos) {}
+
   private final EventLoop loop;
   private final LongSupplier clock;
   private final Function<CompletableFuture<?>, CompletableFuture<Boolean>> fetcher;
   private final RecentLatencies commitLatencies = new RecentLatencies(256);
+  /** The commits that are not overdue yet, oldest first. They share {@code commitTimer}. */
+  private final Queue<SentCommit> sentCommits = new ArrayDeque<>();
+
+  private @Nullable Cancellable commitTimer;
   private boolean isFetching;
   private long nextFetchNanos;
 
@@ -50,19 +59,54 @@ final class StreamHedger {
   /** Watches a commit that has just been sent. {@code arrival} yields whether a batch had it. */
   void watchCommit(CompletableFuture<Boolean> arrival) {
     long startNanos = clock.getAsLong();
-    scheduleFetch(arrival, COMMIT_DELAY_FACTOR * commitLatencies.getMedianNanos(), startNanos);
+    if (commitLatencies.getMedianNanos() > 0) {
+      sentCommits.add(new SentCommit(arrival, startNanos));
+      if (commitTimer == null) {
+        commitTimer = loop.schedule(getCommitDelayNanos(), this::checkSentCommits);
+      }
+    }
     Futures.addCallback(
         arrival,
         (hasArrived, _) -> {
           if (Boolean.TRUE.equals(hasArrived)) {
             commitLatencies.addSample(clock.getAsLong() - startNanos);
           }
+          removeEndedCommits();
         });
   }
 
   /** Watches a wait for a revision that the leader has already assigned. */
   void watchRevision(CompletableFuture<?> arrival) {
     scheduleFetch(arrival, commitLatencies.getMedianNanos(), clock.getAsLong());
+  }
+
+  private long getCommitDelayNanos() {
+    return COMMIT_DELAY_FACTOR * commitLatencies.getMedianNanos();
+  }
+
+  private void removeEndedCommits() {
+    while (!sentCommits.isEmpty() && sentCommits.element().arrival().isDone()) {
+      sentCommits.remove();
+    }
+    if (sentCommits.isEmpty() && commitTimer != null) {
+      commitTimer.cancel();
+      commitTimer = null;
+    }
+  }
+
+  private void checkSentCommits() {
+    commitTimer = null;
+    while (commitTimer == null && !sentCommits.isEmpty()) {
+      long remainingNanos =
+          sentCommits.element().startNanos() + getCommitDelayNanos() - clock.getAsLong();
+      if (remainingNanos > 0) {
+        commitTimer = loop.schedule(remainingNanos, this::checkSentCommits);
+      } else {
+        SentCommit overdue = sentCommits.remove();
+        removeEndedCommits();
+        onOverdue(overdue.arrival(), overdue.startNanos());
+      }
+    }
   }
 
   private void scheduleFetch(CompletableFuture<?> arrival, long delayNanos, long startNanos) {
