@@ -1,10 +1,10 @@
 package io.revmirror.engine.memory;
 
-import java.util.function.LongConsumer;
 import static io.revmirror.engine.memory.NativeMemory.NULL;
 import static io.revmirror.engine.memory.NativeMemory.getLong;
 import static io.revmirror.engine.memory.NativeMemory.putLong;
 
+import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
 
 /** A single-threaded FIFO queue in linked off-heap blocks. An empty queue holds no memory. */

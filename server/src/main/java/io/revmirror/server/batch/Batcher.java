@@ -146,9 +146,9 @@ public final class Batcher {
     open.addWaiter(
         BatchWaiter.of(
             () -> spacing.recordLatency(environment.nanoTime() - proposalNanos), _ -> {}));
+    state.recordProposal(batch, open.changesCatalog());
     inFlight.add(open);
     open = new PendingBatch(batch.getRevision(), batch.getHistoryHash(), openBatchWriter);
-    state.recordProposal(batch);
     proposer.accept(batch);
   }
 

@@ -21,6 +21,7 @@ final class PendingBatch {
   private final EtcdDeletionSet trailingDeletions = new EtcdDeletionSet();
   private BatchMark mark = BatchMark.NONE;
   private long compactRevision;
+  private boolean changesCatalog;
 
   PendingBatch(long baseRevision, long baseHistoryHash, ByteWriter writer) {
     builder = new ChangeBatchBuilder(baseRevision, baseHistoryHash, writer);
@@ -32,6 +33,7 @@ final class PendingBatch {
     precedingDeletions.forEach(builder::addEtcdDeletion);
     trailingDeletions.removeAll();
     changes.writeTo(builder);
+    changesCatalog |= changes.changesCatalog();
     builder.endCommit();
   }
 
@@ -59,6 +61,10 @@ final class PendingBatch {
 
   BatchMark getMark() {
     return mark;
+  }
+
+  boolean changesCatalog() {
+    return changesCatalog;
   }
 
   long getRevision() {

@@ -1,6 +1,5 @@
 package io.revmirror.server.retrylock;
 
-import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.server.decision.Operation;
 import io.revmirror.server.state.RangeSet;

@@ -9,8 +9,6 @@ import io.revmirror.server.state.RangeSet;
 import io.revmirror.server.state.RecentChange;
 import io.revmirror.server.validation.ChangeSet;
 import io.revmirror.server.validation.SortedReads;
-import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -1,14 +1,12 @@
 package io.revmirror.server.retrylock;
 
-import java.util.List;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.Conflict;
-import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.protocol.runtime.Cancellable;
 import io.revmirror.server.state.RecentChange;
 import io.revmirror.server.validation.SortedReads;
 import java.util.Comparator;
-import java.util.NavigableSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction whose conflict reply is withheld until it holds its locks. */

@@ -25,6 +25,7 @@ final class LockedHashes {
   private static final int UNHASHED_SLOT = SLOT_COUNT;
 
   private final int[] lockCounts = new int[SLOT_COUNT + 1];
+
   /** A bit for each count above 0. Every commit reads it, and it is small enough to stay cached. */
   private final long[] lockedSlots = new long[SLOT_COUNT / Long.SIZE + 1];
 

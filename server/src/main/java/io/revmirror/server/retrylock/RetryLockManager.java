@@ -1,6 +1,5 @@
 package io.revmirror.server.retrylock;
 
-import java.util.ArrayList;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.protocol.ErrorCode;
@@ -18,8 +17,8 @@ import io.revmirror.server.state.RecentChange;
 import io.revmirror.server.validation.ChangeSet;
 import io.revmirror.server.validation.PendingState;
 import io.revmirror.server.validation.SortedReads;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;

@@ -1,12 +1,11 @@
 package io.revmirror.server.service;
 
-import io.revmirror.server.commit.CommitPipeline;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.commit.Admission;
 import io.revmirror.protocol.commit.CommitDeferred;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.runtime.Connection;
-import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.server.commit.CommitPipeline;
 import io.revmirror.server.commit.Requester;
 import io.revmirror.server.consensus.RaftDriver;
 import io.revmirror.server.consensus.RaftHandle;

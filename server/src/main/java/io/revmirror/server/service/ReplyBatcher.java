@@ -1,11 +1,10 @@
 package io.revmirror.server.service;
 
-import java.util.concurrent.ConcurrentHashMap;
 import io.revmirror.protocol.runtime.EventLoop;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Hands the replies of one core-loop iteration to each client loop as one task. Waking a thread

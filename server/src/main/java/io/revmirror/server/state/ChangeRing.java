@@ -131,7 +131,9 @@ final class ChangeRing {
     return false;
   }
 
-  /** Loads the head of the chain of {@code hash} into the cache, and returns a meaningless value. */
+  /**
+   * Loads the head of the chain of {@code hash} into the cache, and returns a meaningless value.
+   */
   long prefetchChain(int hash) {
     return hashChainHeads[getSlot(hashChainHeads, hash)];
   }

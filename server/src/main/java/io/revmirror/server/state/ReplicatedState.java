@@ -13,7 +13,6 @@ import io.revmirror.protocol.read.SkippedRange;
 import io.revmirror.server.stream.History;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -24,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * engine receives the same batches separately and later, so it must be read through pinned views.
  */
 public final class ReplicatedState {
+  private record AcceptedBatch(long historyHash, boolean changesCatalog) {}
+
   private final Engine engine;
   private final SessionTable sessions;
   private final EtcdDeletionSet unrecordedDeletions = new EtcdDeletionSet();
@@ -37,8 +38,8 @@ public final class ReplicatedState {
   private IndexCatalog catalog;
   private long appliedRevision;
 
-  /** The history hashes of the proposed batches whose commits are already in {@code window}. */
-  private final Queue<Long> acceptedHistoryHashes = new ArrayDeque<>();
+  /** The proposed batches whose commits are already in {@code window}. */
+  private final Queue<AcceptedBatch> acceptedBatches = new ArrayDeque<>();
 
   private long bytesSinceCheckpoint;
   private volatile long compactRevision;
@@ -78,7 +79,7 @@ public final class ReplicatedState {
 
   /** {@code onHistoryUpdated} runs as soon as {@link #getHistory} covers {@code batch}. */
   public BatchMark apply(ChangeBatch batch, Runnable onHistoryUpdated) {
-    requireOwnBatchIfAccepted(batch);
+    AcceptedBatch accepted = removeAcceptedBatch(batch);
     BatchMetadata metadata = BatchMetadata.decode(batch);
     SkippedRange range = metadata.skippedRange();
     history = metadata.extendHistory(history, batch.getBaseRevision());
@@ -90,7 +91,9 @@ public final class ReplicatedState {
       unrecordedDeletions.removeAll();
     }
     metadata.etcdDeletions().forEach(unrecordedDeletions::addDeletion);
-    catalog = window.recordBatch(batch, catalog);
+    if (accepted == null || accepted.changesCatalog()) {
+      catalog = window.recordBatch(batch, catalog);
+    }
     appliedRevision = batch.getRevision();
     if (window.getLowerBoundRevision() > initialRevision) {
       rebuiltWindow = null;
@@ -212,16 +215,16 @@ public final class ReplicatedState {
   }
 
   /** Declares that {@code batch} holds the next of the accepted commits. */
-  public void recordProposal(ChangeBatch batch) {
+  public void recordProposal(ChangeBatch batch, boolean changesCatalog) {
     if (batch.hasCommits()) {
-      acceptedHistoryHashes.add(batch.getHistoryHash());
+      acceptedBatches.add(new AcceptedBatch(batch.getHistoryHash(), changesCatalog));
     }
   }
 
   /** Removes the commits that have not been applied from the conflict window. */
   public void discardAcceptedCommits() {
     window.truncateTo(appliedRevision);
-    acceptedHistoryHashes.clear();
+    acceptedBatches.clear();
   }
 
   /**
@@ -248,15 +251,21 @@ public final class ReplicatedState {
         .start(batches, rebuilt -> coreLoop.execute(() -> attachRebuiltWindow(rebuilt)));
   }
 
-  /** Otherwise the window would hold other changes at the revisions of {@code batch}. */
-  private void requireOwnBatchIfAccepted(ChangeBatch batch) {
-    if (batch.hasCommits()
-        && window.getRevision() > appliedRevision
-        && !Objects.equals(acceptedHistoryHashes.poll(), batch.getHistoryHash())) {
+  /**
+   * Returns null unless the window already holds commits at the revisions of {@code batch}. Those
+   * must be the same.
+   */
+  private @Nullable AcceptedBatch removeAcceptedBatch(ChangeBatch batch) {
+    if (!batch.hasCommits() || window.getRevision() <= appliedRevision) {
+      return null;
+    }
+    AcceptedBatch accepted = acceptedBatches.poll();
+    if (accepted == null || accepted.historyHash() != batch.getHistoryHash()) {
       throw new IllegalStateException(
           "%s differs from the commits that this leader has accepted through revision %d"
               .formatted(batch, window.getRevision()));
     }
+    return accepted;
   }
 
   private void attachRebuiltWindow(ConflictWindow rebuilt) {

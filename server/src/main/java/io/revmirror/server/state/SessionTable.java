@@ -26,6 +26,7 @@ public final class SessionTable {
   static final int FORMAT_VERSION_WITHOUT_SCOPES = 1;
 
   private final LinkedHashMap<Long, Session> sessions = new LinkedHashMap<>();
+
   /** The last element of {@code sessions}, or null if unknown. A client's commits come in runs. */
   private @Nullable Session mostRecentlyActive;
 

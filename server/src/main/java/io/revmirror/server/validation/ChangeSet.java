@@ -179,6 +179,10 @@ public final class ChangeSet {
     return rowChangeCount == 0 && catalogChange.isEmpty();
   }
 
+  public boolean changesCatalog() {
+    return !catalogChange.isEmpty();
+  }
+
   public int countDeletedRows() {
     return deletedRowCount;
   }

@@ -27,7 +27,7 @@ class AcceptedCommitsTest {
     ChangedPositions positions = new ChangedPositions(0, 0);
     positions.addKey(OWN_KEY);
     state.getConflictWindow().recordCommit(positions, 2);
-    state.recordProposal(createBatch(OWN_KEY));
+    state.recordProposal(createBatch(OWN_KEY), /* changesCatalog= */ false);
   }
 
   @Test

@@ -1,17 +1,17 @@
 package io.revmirror.client.internal.sync;
 
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.client.internal.Futures;
 import io.revmirror.protocol.delay.RecentLatencies;
 import io.revmirror.protocol.runtime.Cancellable;
 import io.revmirror.protocol.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks a second node for the next batches when a caller has waited for the stream unusually long.
@@ -34,6 +34,7 @@ final class StreamHedger {
   private final LongSupplier clock;
   private final Function<CompletableFuture<?>, CompletableFuture<Boolean>> fetcher;
   private final RecentLatencies commitLatencies = new RecentLatencies(256);
+
   /** The commits that are not overdue yet, oldest first. They share {@code commitTimer}. */
   private final Queue<SentCommit> sentCommits = new ArrayDeque<>();
 
