@@ -151,6 +151,30 @@ class DocumentationSnippetsTest {
   }
 
   @Test
+  void permissionsPageFollowsGroupsAndDenials() throws Exception {
+    try (URLClassLoader loader = compileBlocks(Path.of("../docs/permissions.md"))) {
+      runStatements(loader);
+      Class<?> type = loader.loadClass("Permissions");
+      Object permissions = type.getConstructor(Client.class).newInstance(mirror);
+      Method hasAccess = type.getMethod("hasAccess", String.class, String.class);
+      Method addMember = type.getMethod("addMember", String.class, String.class);
+      Method share = type.getMethod("shareResource", String.class, String.class, String.class);
+      assertThat(hasAccess.invoke(permissions, "user:ann", "wiki")).isEqualTo(false);
+      assertThat(hasAccess.invoke(permissions, "user:bob", "payroll")).isEqualTo(false);
+
+      addMember.invoke(permissions, "group:ops", "group:staff");
+      addMember.invoke(permissions, "group:staff", "group:ops");
+      assertThat(hasAccess.invoke(permissions, "user:ann", "payroll")).isEqualTo(false);
+      assertThat(hasAccess.invoke(permissions, "user:an", "wiki")).isEqualTo(false);
+      assertThat(share.invoke(permissions, "user:ann", "user:bob", "wiki")).isEqualTo(true);
+
+      mirror.put(Table.ofStrings("blocked/"), "user:ann", "{}");
+      assertThat(hasAccess.invoke(permissions, "user:ann", "wiki")).isEqualTo(false);
+      assertThat(hasAccess.invoke(permissions, "user:bob", "wiki")).isEqualTo(true);
+    }
+  }
+
+  @Test
   void tutorialPassesItsOwnTests() throws Exception {
     try (URLClassLoader loader = compileBlocks(Path.of("../docs/tutorial.md"))) {
       SummaryGeneratingListener listener = new SummaryGeneratingListener();
