@@ -21,7 +21,7 @@ They were compared by case analysis; only the chosen one was built.
 | The id is a hash of a random number of each process, as in `recover` | A node that restarts during the run can no longer prove that it was empty before the cluster existed. Two commands that saw different processes found two ids. |
 | Chosen: a two-phase commit, coordinated by the node with the lowest id | It needs every node, as the first election does anyway. |
 
-Each node saves the proposed id in the file `founding`. The coordinator's own format is the commit point, and the others format when any peer reports the saved id.
+Each node saves the proposed id in the file `founding`. The coordinator's own format is the commit point, and the others format when they discover the saved id.
 The file is on the disk, so it is lost with the disk. An old image that still has it equals an image from just after `format`, which the rejoin rule already covers.
 The file is deleted after the format, so an interrupted format is repeated. That deletes files, and is skipped if a node has ever started on the directory.
 
@@ -33,6 +33,8 @@ A saved proposal binds nobody: a later one replaces it, and a node that finds an
 
 A replica, or the fourth and fifth node after a reinstall with three, can hold the only data. They dial the empty nodes four times a second, so an empty node refuses a proposal for 5 s after such a handshake.
 That finds them only while they run. The chart therefore also looks for their volume claims.
+
+**A wrong guess.** A founder first took the saved id from any one peer, on the assumption that the usual majority could not form. Removing that failed no test: empty peers abstain, and the first election waits for all nodes anyway.
 
 ## Evidence
 

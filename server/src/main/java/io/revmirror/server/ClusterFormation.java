@@ -39,7 +39,7 @@ import org.slf4j.LoggerFactory;
  *   <li>Every configured node saves the proposed id in its {@link FoundingFile}. It refuses unless
  *       it is empty and has the same {@code members}. A saved proposal binds the node to nothing.
  *   <li>The coordinator formats its directory, which is the commit point.
- *   <li>Each other node formats its own once any peer reports the id that it has saved. That needs
+ *   <li>Each other node formats its own once it discovers the id that it has saved. That needs
  *       neither the command nor the same process.
  * </ol>
  */
@@ -62,27 +62,24 @@ final class ClusterFormation implements FormationHandler {
   /** The same for all attempts of a process, so a delayed proposal replaces no later one. */
   private @Nullable UUID ownProposalId;
 
-  private @Nullable UUID savedProposalId;
   private @Nullable UUID clusterId;
   private @Nullable Hello lastPeerHello;
   private long lastPeerHelloNanos;
 
   ClusterFormation(
-      NodeConfig config, Environment environment, CoreLoop coreLoop, Consumer<UUID> onClusterId)
-      throws IOException {
+      NodeConfig config, Environment environment, CoreLoop coreLoop, Consumer<UUID> onClusterId) {
     this.config = config;
     this.environment = environment;
     this.coreLoop = coreLoop;
     this.onClusterId = onClusterId;
     foundingFile = new FoundingFile(config.storage(), environment.getDisk());
-    savedProposalId = foundingFile.readClusterId();
     members =
         config.members().entrySet().stream()
             .map(entry -> new Member(entry.getKey(), entry.getValue(), true))
             .toList();
     discovery =
         new ClusterIdDiscovery(
-            config, environment, coreLoop, id -> id.equals(savedProposalId), this::adoptClusterId);
+            config, environment, coreLoop, this::adoptClusterId);
   }
 
   void start() {
@@ -185,7 +182,6 @@ final class ClusterFormation implements FormationHandler {
     } catch (IOException e) {
       return createRefusal(ErrorCode.PRECONDITION_FAILED, "cannot be a founder: " + e);
     }
-    savedProposalId = proposal.clusterId();
     return new Success();
   }
 

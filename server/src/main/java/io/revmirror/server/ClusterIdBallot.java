@@ -39,10 +39,6 @@ final class ClusterIdBallot {
     emptyPeerIds.add(peerId);
   }
 
-  List<UUID> listReportedIds() {
-    return welcomesByPeer.values().stream().map(Welcome::clusterId).toList();
-  }
-
   /** Returns the only cluster id that has a majority, or null. */
   @Nullable UUID findClusterId() {
     List<UUID> clusterIds =

@@ -15,14 +15,12 @@ import io.revmirror.server.service.ConnectionAcceptor;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Learns the cluster id for a node whose data directory is empty. It asks the configured peers in
- * rounds, until a {@link ClusterIdBallot} has a majority, or one peer reports the cluster of which
- * this node has agreed to be a founder.
+ * rounds, until a {@link ClusterIdBallot} has a majority.
  */
 final class ClusterIdDiscovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterIdDiscovery.class);
@@ -32,21 +30,15 @@ final class ClusterIdDiscovery {
   private final NodeConfig config;
   private final Environment environment;
   private final CoreLoop coreLoop;
-  private final Predicate<UUID> isProposedId;
   private final Consumer<UUID> onDiscovered;
   private String loggedBallot = "";
   private boolean isStopped;
 
   ClusterIdDiscovery(
-      NodeConfig config,
-      Environment environment,
-      CoreLoop coreLoop,
-      Predicate<UUID> isProposedId,
-      Consumer<UUID> onDiscovered) {
+      NodeConfig config, Environment environment, CoreLoop coreLoop, Consumer<UUID> onDiscovered) {
     this.config = config;
     this.environment = environment;
     this.coreLoop = coreLoop;
-    this.isProposedId = isProposedId;
     this.onDiscovered = onDiscovered;
   }
 
@@ -98,11 +90,7 @@ final class ClusterIdDiscovery {
     if (isStopped) {
       return;
     }
-    UUID clusterId =
-        ballot.listReportedIds().stream()
-            .filter(isProposedId)
-            .findFirst()
-            .orElse(ballot.findClusterId());
+    UUID clusterId = ballot.findClusterId();
     if (clusterId != null) {
       onDiscovered.accept(clusterId);
       return;

@@ -1,5 +1,6 @@
 package io.revmirror.server;
 
+import io.revmirror.client.UnavailableException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -94,6 +95,20 @@ class StoreNodeTest {
           .containsExactly(NodeRole.STARTING);
     }
     assertThat(StoreNode.isFormatted(CONFIG, disk)).isFalse();
+  }
+
+  @Test
+  void initFormsAClusterUnlessItExpectsAnId() throws IOException {
+    try (StoreNode node = StoreNode.start(CONFIG, environment);
+        AdminClient pinned = AdminClient.create(List.of(node.getEndpoint()), null, new UUID(1, 1));
+        AdminClient admin = AdminClient.create(List.of(node.getEndpoint()), null)) {
+      assertThatThrownBy(pinned.initCluster(Duration.ofSeconds(1), _ -> {})::join)
+          .hasCauseInstanceOf(UnavailableException.class);
+      assertThat(StoreNode.isFormatted(CONFIG, disk)).isFalse();
+
+      assertThat(admin.initCluster(Duration.ofMinutes(1), _ -> {}).join())
+          .isEqualTo(node.getStatus().join().clusterId());
+    }
   }
 
   @Test

@@ -8,8 +8,6 @@ import io.revmirror.server.disk.NodeIdentity;
 import io.revmirror.server.disk.StateRecord;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Records that a data directory was empty before a proposed cluster existed. Only such a directory
@@ -27,12 +25,6 @@ public final class FoundingFile {
     this.config = config;
     this.disk = disk;
     path = config.dataDirectory().resolve(NAME);
-  }
-
-  /** Returns the cluster id of the last proposal, or null. */
-  public @Nullable UUID readClusterId() throws IOException {
-    StateRecord record = StateRecord.readFile(disk, path);
-    return record == null ? null : record.identity().clusterId();
   }
 
   /**

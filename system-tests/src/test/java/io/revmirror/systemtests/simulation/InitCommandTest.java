@@ -155,6 +155,17 @@ class InitCommandTest {
   }
 
   @Test
+  void configuredClusterIdPreventsAnotherClusterAfterTheLossOfAllDisks() throws IOException {
+    startEmptyNodes(1, 3);
+    UUID clusterId = new UUID(1, 1);
+    machines.get(3).killProcess();
+    StoreNode.start(createConfig(3).withClusterId(clusterId), machines.get(3).startProcess());
+
+    assertThatThrownBy(this::runInit).hasMessageContaining(clusterId.toString());
+    assertThat(readClusterIds()).containsExactly(clusterId);
+  }
+
+  @Test
   void lossOfOneDiskKeepsTheCluster() throws IOException {
     startEmptyNodes(1, 3);
     UUID clusterId = runInit();

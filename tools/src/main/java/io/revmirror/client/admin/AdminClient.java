@@ -52,7 +52,7 @@ public abstract class AdminClient implements AutoCloseable {
    * also if a cluster exists already, it waits for a leader and yields the cluster id. A client
    * with an expected cluster id never forms one.
    *
-   * @param progressListener receives each new cause of a delay
+   * @param progressListener receives the cause of a delay every 10 s
    */
   public abstract CompletableFuture<UUID> initCluster(
       Duration timeout, Consumer<String> progressListener);

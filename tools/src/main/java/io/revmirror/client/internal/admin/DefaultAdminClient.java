@@ -1,9 +1,9 @@
 package io.revmirror.client.internal.admin;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.client.RevmirrorException;
-import io.revmirror.client.UnavailableException;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.admin.ClusterStatus;
 import io.revmirror.client.admin.NodeReport;
@@ -45,10 +45,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -58,6 +56,7 @@ import java.util.stream.Collectors;
 public final class DefaultAdminClient extends AdminClient {
   private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(5);
   private static final Duration FAILOVER_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(10);
 
   private final Environment environment;
   private final boolean ownsEnvironment;
@@ -83,7 +82,7 @@ public final class DefaultAdminClient extends AdminClient {
 
   @Override
   public CompletableFuture<UUID> initCluster(Duration timeout, Consumer<String> progressListener) {
-    Set<String> reportedCauses = ConcurrentHashMap.newKeySet();
+    AtomicLong nextReportNanos = new AtomicLong(caller.getDeadlineNanos(PROGRESS_INTERVAL));
     return calls.trackCall(
         caller.retryUntil(
             caller.getDeadlineNanos(timeout),
@@ -94,11 +93,10 @@ public final class DefaultAdminClient extends AdminClient {
                     .thenApply(leader -> StatusChecks.getStatus(leader).clusterId())
                     .whenComplete(
                         (_, exception) -> {
-                          if (exception != null
-                              && Futures.unwrapFailure(exception)
-                                  instanceof UnavailableException cause
-                              && reportedCauses.add(String.valueOf(cause.getMessage()))) {
-                            progressListener.accept("waiting: " + cause.getMessage());
+                          if (exception != null && environment.nanoTime() - nextReportNanos.get() >= 0) {
+                            nextReportNanos.set(caller.getDeadlineNanos(PROGRESS_INTERVAL));
+                            progressListener.accept(
+                                "waiting: " + Futures.unwrapFailure(exception).getMessage());
                           }
                         })));
   }

@@ -76,9 +76,14 @@ final class InitAttempt {
     if (failure == null) {
       return CompletableFuture.completedFuture(new Success());
     }
-    // A new cluster cannot have the expected id.
-    if (failure.getCode() != ErrorCode.NOT_READY || selector.expectedClusterId() != null) {
+    if (failure.getCode() != ErrorCode.NOT_READY) {
       return CompletableFuture.failedFuture(failure);
+    }
+    if (selector.expectedClusterId() != null) {
+      throw Failures.fromCode(
+          ErrorCode.NOT_READY,
+          "init founds no cluster, because it expects cluster %s; %s"
+              .formatted(selector.expectedClusterId(), failure.getMessage()));
     }
     return RpcConnection.callWithoutHandshake(
             network, loop, answer.endpoint(), new InitRequest(), CALL_TIMEOUT_NANOS)
