@@ -13,12 +13,14 @@
       <directory>../docs</directory>
       <outputDirectory>docs</outputDirectory>
     </fileSet>
-    <!-- The manual links to the journal and to the sources of the examples. -->
+    <!-- The manual links to the journal, to the image and the chart, and to the sources of the examples. -->
     <fileSet>
       <directory>..</directory>
       <outputDirectory/>
       <includes>
         <include>journal/**</include>
+        <include>deploy/Dockerfile</include>
+        <include>deploy/chart/**</include>
         <include>examples/README.md</include>
         <include>examples/**/src/main/**</include>
       </includes>

@@ -77,9 +77,7 @@ final class ClusterFormation implements FormationHandler {
         config.members().entrySet().stream()
             .map(entry -> new Member(entry.getKey(), entry.getValue(), true))
             .toList();
-    discovery =
-        new ClusterIdDiscovery(
-            config, environment, coreLoop, this::adoptClusterId);
+    discovery = new ClusterIdDiscovery(config, environment, coreLoop, this::adoptClusterId);
   }
 
   void start() {

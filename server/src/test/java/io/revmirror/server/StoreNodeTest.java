@@ -1,10 +1,10 @@
 package io.revmirror.server;
 
-import io.revmirror.client.UnavailableException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.revmirror.client.UnavailableException;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.admin.NodeReport;
 import io.revmirror.engine.Engine;

@@ -1,6 +1,5 @@
 package io.revmirror.client.internal.admin;
 
-import java.util.concurrent.atomic.AtomicLong;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.client.RevmirrorException;
@@ -47,6 +46,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -93,7 +93,8 @@ public final class DefaultAdminClient extends AdminClient {
                     .thenApply(leader -> StatusChecks.getStatus(leader).clusterId())
                     .whenComplete(
                         (_, exception) -> {
-                          if (exception != null && environment.nanoTime() - nextReportNanos.get() >= 0) {
+                          if (exception != null
+                              && environment.nanoTime() - nextReportNanos.get() >= 0) {
                             nextReportNanos.set(caller.getDeadlineNanos(PROGRESS_INTERVAL));
                             progressListener.accept(
                                 "waiting: " + Futures.unwrapFailure(exception).getMessage());
