@@ -57,7 +57,7 @@ class CompressionTest {
 
     drift.getModel().assertMatches(compressed.getWriterView());
     assertThat(droppedTableCount).isGreaterThan(TableRegistry.MAX_TABLE_ID);
-    try (Engine loaded = EncodedSnapshot.copyEngine(compressed, DriftingHistory.POLICY)) {
+    try (Engine loaded = EncodedSnapshot.copyEngine(compressed, 16 << 10, DriftingHistory.POLICY)) {
       for (int step = 0; step < 200; step++) {
         drift.publishStep(loaded);
         loaded.reclaimMemory();
@@ -73,7 +73,8 @@ class CompressionTest {
     writeAllRows(() -> createJson("owner"));
 
     assertThat(getUsedBytes(compressed)).isLessThan(getUsedBytes(plain) * 2 / 3);
-    try (Engine loaded = EncodedSnapshot.copyEngine(plain, POLICY)) {
+    // With one chunk, the number of rows before the first table does not depend on threads.
+    try (Engine loaded = EncodedSnapshot.copyEngine(plain, 4 << 20, POLICY)) {
       assertThat(getUsedBytes(loaded)).isLessThan(getUsedBytes(plain) * 2 / 3);
       history.getModel().assertMatches(loaded.getWriterView());
     }

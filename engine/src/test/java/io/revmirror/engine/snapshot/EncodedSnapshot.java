@@ -30,9 +30,10 @@ public record EncodedSnapshot(SnapshotManifest manifest, List<byte[]> chunks) {
     return writeSnapshot(engine, 4 << 20).loadEngine();
   }
 
-  /** Like {@link #copyEngine(Engine)}, with small chunks whose values are compressed. */
-  public static Engine copyEngine(Engine engine, CompressionPolicy compression) {
-    return writeSnapshot(engine, 16 << 10).loadEngine(compression);
+  /** Like {@link #copyEngine(Engine)}, and compresses the values. */
+  public static Engine copyEngine(
+      Engine engine, int targetChunkBytes, CompressionPolicy compression) {
+    return writeSnapshot(engine, targetChunkBytes).loadEngine(compression);
   }
 
   Engine loadEngine() {
