@@ -83,7 +83,9 @@ final class BackupCommand extends AdminCommand {
   private void saveFile(AdminClient admin, Path file) throws IOException {
     SnapshotManifest manifest;
     try (OutputFile output = new OutputFile(file)) {
-      manifest = admin.backup(output.getTemporaryPath(), toTimeout(timeoutSeconds)).join();
+      manifest =
+          joinWithProgress(
+              admin, admin.backup(output.getTemporaryPath(), toTimeout(timeoutSeconds)));
       output.commit();
     }
     Result result = new Result(manifest.revision(), manifest.clusterId(), Files.size(file));

@@ -17,7 +17,7 @@ final class CompactCommand extends AdminCommand {
 
   @Override
   void runWithClient(AdminClient admin) {
-    long revision = admin.compact(toTimeout(timeoutSeconds)).join();
+    long revision = joinWithProgress(admin, admin.compact(toTimeout(timeoutSeconds)));
     for (NodeReport node : admin.getStatus().join().nodes()) {
       NodeStatus status = DefaultNodeReport.getStatus(node);
       if (status == null || status.replica().oldestRevision() < revision) {

@@ -63,9 +63,10 @@ final class MemberCommand {
                     + " to catch up as a "
                     + (isReplica ? "replica" : "learner"));
       }
-      admin
-          .addMember(new Member(requireNodeId(nodeId), endpoint, kind), toTimeout(timeoutSeconds))
-          .join();
+      joinWithProgress(
+          admin,
+          admin.addMember(
+              new Member(requireNodeId(nodeId), endpoint, kind), toTimeout(timeoutSeconds)));
       printResult(
           Map.of("added_id", nodeId),
           isReplica
@@ -114,12 +115,12 @@ final class MemberCommand {
     @Override
     void runWithClient(AdminClient admin) {
       getErrorOutput().println("waiting for node " + newNodeId + " to catch up as a learner");
-      admin
-          .replaceMember(
+      joinWithProgress(
+          admin,
+          admin.replaceMember(
               requireNodeId(oldNodeId),
               new Member(requireNodeId(newNodeId), endpoint, true),
-              toTimeout(timeoutSeconds))
-          .join();
+              toTimeout(timeoutSeconds)));
       printResult(
           new Result(newNodeId, oldNodeId),
           "node %d replaced node %d; now stop node %d and %s"

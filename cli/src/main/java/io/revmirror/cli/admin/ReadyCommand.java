@@ -14,7 +14,8 @@ final class ReadyCommand extends AdminCommand {
 
   @Override
   void runWithClient(AdminClient admin) {
-    int nodeCount = admin.waitUntilReady(toTimeout(timeoutSeconds)).join().nodes().size();
+    int nodeCount =
+        joinWithProgress(admin, admin.waitUntilReady(toTimeout(timeoutSeconds))).nodes().size();
     printResult(Map.of("node_count", nodeCount), "all " + nodeCount + " nodes are ready");
   }
 }

@@ -54,6 +54,7 @@ public record StatusDocument(
    * @param revision the applied revision, or that of the log if the node is recovering or has no
    *     leader and therefore cannot apply it
    * @param outdated whether the node runs the previous version
+   * @param activity long-running work with its progress, or empty
    */
   public record Node(
       int id,
@@ -68,7 +69,8 @@ public record StatusDocument(
       @Nullable QuotaStatus quota,
       @Nullable String certificateExpiry,
       @JsonIgnore boolean outdated,
-      String detail) {}
+      String detail,
+      String activity) {}
 
   /** A mirror and the node that it probes. */
   public record AttachedMirror(int nodeId, @JsonUnwrapped MirrorStatus mirror) {}
@@ -175,7 +177,8 @@ public record StatusDocument(
             null,
             null,
             false,
-            report.detail())
+            report.detail(),
+            "")
         : new Node(
             report.id(),
             endpoint,
@@ -191,6 +194,7 @@ public record StatusDocument(
                 ? null
                 : Instant.ofEpochMilli(status.certificateExpiryMillis()).toString(),
             status.upgrade() == UpgradeState.OUTDATED,
-            report.detail());
+            report.detail(),
+            status.activity());
   }
 }

@@ -51,6 +51,11 @@ final class StatusText {
                 .filter(node -> !node.detail().isEmpty())
                 .map(StatusText::formatDetail)
                 .collect(Collectors.joining("\n")),
+            status.nodes().stream()
+                .filter(node -> !node.activity().isEmpty())
+                .map(node -> "node " + node.id() + ": " + node.activity())
+                .map(TerminalText::escapeControlCharacters)
+                .collect(Collectors.joining("\n")),
             formatMirrors(status.mirrors()),
             formatTable(
                 List.of("BACKUP", "NODE", "SAVED REVISION", "LAG"),

@@ -24,6 +24,7 @@ import java.util.UUID;
  * @param revokedNames the identities that the node refuses
  * @param seenNames the identities that have connected since the node started
  * @param timeMillis the node's wall clock
+ * @param activity the node's long-running work with its progress, or empty
  */
 public record NodeStatus(
     UUID clusterId,
@@ -46,7 +47,8 @@ public record NodeStatus(
     long certificateExpiryMillis,
     List<String> revokedNames,
     List<String> seenNames,
-    long timeMillis)
+    long timeMillis,
+    String activity)
     implements VersionedMessage {
   public static NodeStatus readFrom(ByteReader reader, WireVersion version) {
     UUID clusterId = reader.readUuid();
@@ -96,7 +98,8 @@ public record NodeStatus(
         certificateExpiryMillis,
         revokedNames,
         seenNames,
-        timeMillis);
+        timeMillis,
+        version.isAtLeast(WireVersion.V0_6_0) ? reader.readString() : "");
   }
 
   /** Returns whether the node leads and a majority has confirmed its log. */
@@ -134,5 +137,8 @@ public record NodeStatus(
     writer.writeList(seenNames, (name, output) -> output.writeString(name));
     writer.writeEnum(upgrade);
     writer.writeLong(timeMillis);
+    if (version.isAtLeast(WireVersion.V0_6_0)) {
+      writer.writeString(activity);
+    }
   }
 }

@@ -93,6 +93,14 @@ public final class SnapshotDownload<T> {
     return loadedBytes.get();
   }
 
+  /** Returns the share of the snapshot that the sink has accepted, from 0 to 100. */
+  public int getProgressPercent() {
+    SnapshotManifest manifest = selectedManifest;
+    return manifest == null
+        ? 0
+        : (int) (100 * loadedBytes.get() / Math.max(1, manifest.getCompressedBytes()));
+  }
+
   /** Returns when a chunk was last loaded, or a node last reported the download as queued. */
   public long getLastProgressNanos() {
     return lastProgressNanos;

@@ -37,6 +37,8 @@ final class StatusReporter {
 
   private static final int MAX_SEEN_NAME_COUNT = 10_000;
 
+  private static final int MIN_REPORTED_ENTRY_COUNT = 1000;
+
   private final Set<String> seenNames = ConcurrentHashMap.newKeySet();
   private final RaftDriver driver;
   private final Supplier<List<MirrorStatus>> mirrorSupplier;
@@ -132,7 +134,16 @@ final class StatusReporter {
         certificate.map(status -> status.expiry().toEpochMilli()).orElse(0L),
         driver.getHandle().getRevokedNames(),
         List.copyOf(seenNames),
-        driver.getContext().environment().currentTimeMillis());
+        driver.getContext().environment().currentTimeMillis(),
+        describeActivity(raft));
+  }
+
+  private String describeActivity(RaftStatus raft) {
+    long unappliedCount = raft.lastIndex() - driver.getReplica().getAppliedIndex();
+    String storageActivity = driver.getStorage().describeActivity();
+    return storageActivity.isEmpty() && unappliedCount >= MIN_REPORTED_ENTRY_COUNT
+        ? "applying its log, " + unappliedCount + " entries remain"
+        : storageActivity;
   }
 
   private void addResourceWarnings(QuotaStatus quota, String refusalCause, List<String> details) {

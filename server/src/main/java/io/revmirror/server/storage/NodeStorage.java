@@ -212,6 +212,7 @@ public final class NodeStorage {
 
   /** Reads entries for the consensus core. A failure is also reported to the listener. */
   public CompletableFuture<List<LogEntry>> readLog(LogRead request) {
+    retention.holdEntries(request.fromIndex());
     return DiskTasks.submitTask(threads.readers(), () -> log.readEntries(request))
         .whenCompleteAsync((_, _) -> {}, this::runOnCoreLoop);
   }
@@ -252,6 +253,7 @@ public final class NodeStorage {
   public CompletableFuture<LoadedCheckpoint> downloadCheckpoint(
       List<Endpoint> otherNodes, long minLogIndex) {
     isDownloading = true;
+    download = null;
     return checkpointWriter
         .flushActiveWrite()
         .thenRunAsync(this::deleteObsoleteFiles, this::runOnCoreLoop)
@@ -277,6 +279,16 @@ public final class NodeStorage {
   /** Core loop only. */
   public boolean isWritingCheckpoint() {
     return checkpointWriter.isWriting();
+  }
+
+  /** Describes the running download or checkpoint with its progress, or returns an empty string. */
+  public String describeActivity() {
+    if (checkpointWriter.isWriting()) {
+      return "writing a checkpoint, " + snapshotService.estimateCheckpointPercent() + "%";
+    }
+    return isDownloading && download != null
+        ? "downloading a snapshot, " + download.getProgressPercent() + "%"
+        : "";
   }
 
   /** Returns whether a download runs, or has saved a checkpoint beyond {@code logIndex}. */

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>Entries after the newest intact checkpoint are never deleted.
  *   <li>The log and superseded checkpoints stay within {@link #getMaxHeldBytes}. While no
  *       checkpoint is being written, they may also use the space for that.
- *   <li>Held checkpoints, and the history after a held revision, are kept.
+ *   <li>Held checkpoints, and the history after a held revision or entry, are kept.
  *   <li>History beyond {@link #getMaxHistoryBytes}, or before the compaction point, is deleted.
  * </ol>
  *
@@ -45,6 +45,10 @@ final class Retention {
   private final ChangeFeed feed;
   private final RetentionHolds holds;
   private final BackgroundIo background;
+
+  /** The log indexes from which nodes that catch up have recently read. */
+  private final RetentionHolds readHolds;
+
   private final NavigableMap<Long, CompactionPoint> requestedPoints = new TreeMap<>();
   private CompactionPoint compactionPoint;
   private long dataBytes;
@@ -81,6 +85,7 @@ final class Retention {
     this.feed = feed;
     this.holds = holds;
     this.background = background;
+    this.readHolds = new RetentionHolds(nanoClock);
     this.compactionPoint = files.compactionPoint();
     this.appliedIndex = checkpoints.getNewestLogIndex();
     try (EngineView view = files.checkpoint().engine().openView()) {
@@ -92,6 +97,14 @@ final class Retention {
   /** Drops the history through {@code point} once a checkpoint covers it, which may be a retry. */
   void requestCompaction(CompactionPoint point) {
     requestedPoints.put(point.logIndex(), point);
+  }
+
+  /**
+   * Keeps the entries from {@code fromIndex} for a node that is reading them, which would otherwise
+   * need a snapshot, or a second one. A requested compaction still deletes them.
+   */
+  void holdEntries(long fromIndex) {
+    readHolds.renewHold(fromIndex);
   }
 
   /** Takes note of a durable checkpoint of the applied state. */
@@ -197,6 +210,7 @@ final class Retention {
   /** Deletes what the rules allow. {@code onCompactLog} first receives the log's new base index. */
   void deleteObsoleteFiles(boolean isWritingCheckpoint, LongConsumer onCompactLog) {
     holds.expireHolds();
+    readHolds.expireHolds();
     LogIndex index = log.getIndex();
     long maxHistoryBytes = getMaxHistoryBytes();
     long maxHeldBytes = getMaxHeldBytes(maxHistoryBytes);
@@ -209,6 +223,11 @@ final class Retention {
       heldBytes = Math.max(0, heldBytes - spareBytes);
     }
     long throughIndex = findObsoleteIndex();
+    Long readIndex =
+        readHolds.findOldestHold(Math.max(index.getBaseIndex(), compactionPoint.logIndex()) + 1);
+    if (readIndex != null) {
+      throughIndex = Math.min(throughIndex, readIndex - 1);
+    }
     Long heldRevision = holds.findOldestHold(feed.getStoredRevision());
     if (heldRevision != null) {
       throughIndex = Math.min(throughIndex, index.findIndexBeforeRevision(heldRevision));

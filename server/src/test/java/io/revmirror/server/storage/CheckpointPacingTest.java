@@ -24,8 +24,10 @@ class CheckpointPacingTest extends StorageTestBase {
     CompletableFuture<Void> first = node.startCheckpoint(false);
     scheduler.runForMillis(400);
     assertThat(first).isNotDone();
+    assertThat(node.storage.describeActivity()).matches("writing a checkpoint, [6-9][0-9]%");
     scheduler.runForMillis(150);
     assertThat(first).isCompleted();
+    assertThat(node.storage.describeActivity()).isEmpty();
 
     CompletableFuture<Void> second = node.startCheckpoint(false);
     scheduler.runForMillis(200);

@@ -10,6 +10,7 @@ import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.snapshot.HoldReply;
 import io.revmirror.protocol.snapshot.HoldRequest;
 import io.revmirror.raft.model.LogEntry;
+import io.revmirror.raft.model.LogRead;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -85,6 +86,18 @@ class RetentionTest extends StorageTestBase {
     scheduler.runForMillis(12_000);
     assertThat(node.listFiles("checkpoint-")).hasSize(1);
     assertThat(node.listFiles("log-")).hasSize(2);
+  }
+
+  @Test
+  void entriesThatANodeReadsOutlastACheckpointUntilItStops() throws IOException {
+    TestNode node = startNode(60);
+    scheduler.runUntilDone(node.storage.readLog(new LogRead(2, 10, 60, 1000)));
+
+    node.writeCheckpoint(false);
+    assertThat(node.storage.getLogIndex().getBaseIndex()).isLessThan(10);
+
+    scheduler.runForMillis(12_000);
+    assertThat(node.storage.getLogIndex().getBaseIndex()).isGreaterThan(30);
   }
 
   @Test

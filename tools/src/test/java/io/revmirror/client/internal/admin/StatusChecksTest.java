@@ -123,7 +123,8 @@ class StatusChecksTest {
             0,
             List.of(),
             List.of(),
-            0);
+            0,
+            "");
     return new DefaultNodeReport(member.id(), member.endpoint(), role, "", status);
   }
 }
