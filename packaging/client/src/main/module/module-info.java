@@ -27,6 +27,8 @@ module io.revmirror.client {
       io.revmirror.tools;
   exports io.revmirror.client.internal.cluster to
       io.revmirror.tools;
+  exports io.revmirror.client.internal.feed to
+      io.revmirror.tools;
   exports io.revmirror.client.internal.support to
       io.revmirror.tools;
   exports io.revmirror.client.internal.sync to
@@ -44,6 +46,8 @@ module io.revmirror.client {
   exports io.revmirror.engine.extract to
       io.revmirror.tools;
   exports io.revmirror.engine.row to
+      io.revmirror.tools;
+  exports io.revmirror.engine.store to
       io.revmirror.tools;
   exports io.revmirror.protocol.commit to
       io.revmirror.tools;

@@ -11,4 +11,6 @@ module io.revmirror.tools {
 
   provides io.revmirror.client.admin.AdminProvider with
       io.revmirror.client.internal.admin.DefaultAdminProvider;
+  provides io.revmirror.client.internal.feed.BackupSourceProvider with
+      io.revmirror.client.internal.history.DefaultBackupSourceProvider;
 }

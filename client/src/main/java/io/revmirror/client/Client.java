@@ -303,6 +303,16 @@ public interface Client extends AutoCloseable {
    */
   BulkWriter openBulkWriter(TransactionOptions options, Consumer<RowGuards> guards);
 
+  /**
+   * Opens a feed of the commits after the start in {@code options}, on connections of its own. It
+   * returns once the store has confirmed that start. Closing this client closes the feed.
+   *
+   * @throws RejectedException with {@code HISTORY_MISMATCH} if the start is of another cluster, or
+   *     of a commit that this one may have lost
+   * @throws UnavailableException if no majority answers within 10 s
+   */
+  ChangeFeed subscribe(FeedOptions options);
+
   /** Returns the counters of this client's transactions. */
   CommitStatistics getCommitStatistics();
 

@@ -169,7 +169,6 @@ class StoreNodeTest {
     StoreNode.format(CONFIG, disk, UUID.randomUUID());
     try (StoreNode node = StoreNode.start(CONFIG, (Environment) proxy)) {
       await().atMost(TIMEOUT).until(node::isLeader);
-      node.getService().join().retainRowHistory(TIMEOUT);
       try (RawClient client = new RawClient(node.getEndpoint())) {
         IndexSpec spec = IndexSpec.of("by_owner", "devices/", IndexField.ofJson("/owner"));
         client.sendRequest(client.createCommit(new Write.CreateIndex(spec)));

@@ -1,5 +1,7 @@
 package io.revmirror.cli.server;
 
+import io.revmirror.client.FeedOptions;
+import io.revmirror.protocol.read.PreviousRowsRequest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -160,6 +162,28 @@ class AccessControlTest {
       assertThat(admin.getStatus().join().findLeader()).isPresent();
       assertDenied(() -> mirror.put(SECRETS, "key", "changed"));
       assertDenied(admin.compact(TIMEOUT)::join);
+    }
+  }
+
+  @Test
+  void feedOfALimitedCertificateNeedsItsKeyspace() throws Exception {
+    try (StoreClient admin = connectClient(adminTls);
+        StoreClient checker = connectClient(issueCertificate("checker", Role.READER, "feed/"))) {
+      admin.createKeyspace("feed/");
+      admin.waitForKeyspace("feed/", TIMEOUT);
+      Table<String> table = Table.ofStrings("feed/");
+      FeedOptions options = FeedOptions.DEFAULT.withStartAfter(admin.put(table, "1", "old").revision());
+      admin.write(
+          transaction -> {
+            transaction.put(table, "1", "new");
+            transaction.put(Table.ofStrings("unfed/"), "1", "hidden");
+          });
+
+      assertDenied(() -> checker.subscribe(options.withKeyPrefix("feed/")).pollCommit(TIMEOUT));
+      assertThat(checker.subscribe(options.withKeyspaces("feed/")).pollCommit(TIMEOUT).orElseThrow().getChanges(Table.RAW))
+          .map(change -> new String(change.getPreviousRow().orElseThrow().value(), UTF_8))
+          .containsExactly("old");
+      admin.dropKeyspace("feed/");
     }
   }
 
@@ -370,6 +394,11 @@ class AccessControlTest {
             new ScanRequest(1, secretIndexId, KeyRange.ALL, false, 1, false),
             new CountRequest(1, secretIndexId, KeyRange.ALL),
             new MultiGetRequest(1, List.of(INVOICES.toRawKey("1"), Keys.fromString("secrets/1"))),
+            new PreviousRowsRequest(
+                1,
+                List.of(
+                    new PreviousRowsRequest.Change(2, INVOICES.toRawKey("1")),
+                    new PreviousRowsRequest.Change(2, SECRETS.toRawKey("key")))),
             new CommitRequest(
                 id,
                 0,

@@ -73,6 +73,7 @@ class WatchCommandTest {
                       cluster.getEndpoints(), "watch", "b/", "--after=1", "--limit=3", "--commits")
                   .waitForOutput()
                   .lines())
+          .map(line -> line.replaceFirst("^(\\d+)\tcommit\t\\1:.*", "$1\tcommit"))
           .containsExactly(
               "2\tput\tb/1\tx", "2\tput\tb/2\tx", "2\tcommit", "4\tput\tb/3\tx", "4\tcommit");
     }
@@ -103,7 +104,7 @@ class WatchCommandTest {
       }
 
       String originPattern =
-          ",'time':'[-0-9T:.]{23}Z','identity':'loopback','reason':null,'last_in_commit':true";
+          ",'time':'[-0-9T:.]{23}Z','identity':'loopback','reason':null,'position':'[-:0-9a-f]+','last_in_commit':true";
       assertThat(watch.waitForOutput().replace('"', '\'').lines())
           .allSatisfy(line -> assertThat(line).containsPattern(originPattern))
           .map(line -> line.replaceFirst(originPattern, ""))

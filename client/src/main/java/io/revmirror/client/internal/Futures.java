@@ -57,7 +57,7 @@ public final class Futures {
   }
 
   /** Completes {@code target} with the result or the failure of {@code source}. */
-  static <T extends @Nullable Object> void forwardOutcome(
+  public static <T extends @Nullable Object> void forwardOutcome(
       CompletableFuture<T> source, CompletableFuture<T> target) {
     addCallback(
         source,

@@ -47,7 +47,6 @@ import java.util.function.ToIntFunction;
  * Validates and authorizes each request, then runs it on this node or, if it writes, on the leader.
  */
 public final class KvService implements BindableService {
-  private static final Duration ROW_HISTORY_RETENTION = Duration.ofMinutes(1);
   static final int SMALL_RESPONSE_BYTES = 16 << 10;
   private static final long MAX_READ_RESPONSE_BYTES = 64 << 20;
 
@@ -73,7 +72,6 @@ public final class KvService implements BindableService {
     this.readers = readers;
     writes = new LeaderWrites(store, responder, environment, this::executeWrite);
     store.setLeaderHandler(writes::executeOnLeader);
-    store.retainRowHistory(ROW_HISTORY_RETENTION);
   }
 
   @Override

@@ -9,6 +9,7 @@ public sealed interface ViewRequest extends Message
         GetRequest,
         MultiGetRequest,
         PrefixCatalogRequest,
+        PreviousRowsRequest,
         ScanRequest {
   long viewId();
 }

@@ -1,5 +1,8 @@
 package io.revmirror.protocol.wire;
 
+import io.revmirror.protocol.read.PreviousRowsReply;
+import io.revmirror.protocol.read.PreviousRowsRequest;
+import io.revmirror.protocol.read.RowHistoryHold;
 import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
@@ -199,7 +202,11 @@ final class MessageRegistry {
           new MessageType<>(172, PropagationRequest.class, PropagationRequest::readFrom),
           new MessageType<>(173, PropagationReply.class, PropagationReply::readFrom),
           new MessageType<>(174, MinRevisionRequest.class, MinRevisionRequest::readFrom),
-          new MessageType<>(175, MinRevisionReport.class, MinRevisionReport::readFrom));
+          new MessageType<>(175, MinRevisionReport.class, MinRevisionReport::readFrom),
+          // 190 to 199: the previous rows of a change feed.
+          new MessageType<>(190, PreviousRowsRequest.class, PreviousRowsRequest::readFrom),
+          new MessageType<>(191, PreviousRowsReply.class, PreviousRowsReply::readFrom),
+          new MessageType<>(192, RowHistoryHold.class, _ -> new RowHistoryHold()));
 
   private static final Map<Integer, MessageType<?>> TYPES_BY_ID = indexTypes(MessageType::id);
   private static final Map<Class<?>, MessageType<?>> TYPES_BY_CLASS =

@@ -189,7 +189,7 @@ public final class Replica {
   private void submitCheckpoint(
       SnapshotMetadata metadata, Supplier<byte[]> attachment, boolean compactHistory) {
     if (compactHistory) {
-      rowHistory.discardHistory(state.getEngine());
+      rowHistory.compactHistory(state.getEngine(), context.getNanoTime());
     }
     long index = metadata.position().index();
     DiskTasks.handleResult(
@@ -227,7 +227,7 @@ public final class Replica {
     digestMonitor.restartAt(appliedIndex, engine.getWriterView().getDigest());
     engine.trackKeyspaces();
     storage.getFeed().setCatalog(engine.getWriterView().getCatalog());
-    rowHistory.discardHistory(engine);
+    rowHistory.startHistory(engine);
     ReplicatedState restored =
         new ReplicatedState(
             engine, checkpoint.stateAttachment(), context.config().commit().conflictWindowBytes());

@@ -1,5 +1,8 @@
 package io.revmirror.server.consensus;
 
+import java.util.OptionalLong;
+import static java.util.concurrent.TimeUnit.HOURS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.revmirror.engine.Engine;
@@ -7,11 +10,13 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * Keeps the row versions of recent revisions readable, once a retention period has been set. The
- * engine drops the oldest earlier if they exceed its memory bound.
+ * Keeps the row versions of recent revisions readable, for the etcd API and change feeds. The engine
+ * drops the oldest earlier if they exceed its memory bound.
  */
 public final class RowHistory {
   private static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+  private static final long RETENTION_NANOS = MINUTES.toNanos(1);
+  private static final long HOLD_NANOS = HOURS.toNanos(24);
 
   /** Kept however old they are, so that a store with few writes keeps a useful history. */
   private static final long MIN_RETAINED_REVISIONS = 1000;
@@ -19,32 +24,41 @@ public final class RowHistory {
   private record Sample(long timeNanos, long revision) {}
 
   private final Deque<Sample> samples = new ArrayDeque<>();
-  private long retentionNanos;
+  private OptionalLong holdStartNanos = OptionalLong.empty();
+  private long compactedRevision;
 
   RowHistory() {}
 
-  public void startRetention(Engine engine, long retentionNanos) {
-    this.retentionNanos = retentionNanos;
-    discardHistory(engine);
+  /** For {@link #HOLD_NANOS}, only the memory bound and compactions drop versions. */
+  public void renewHold(long nowNanos) {
+    holdStartNanos = OptionalLong.of(nowNanos);
+  }
+
+  void startHistory(Engine engine) {
+    engine.retainRowHistoryFrom(engine.getRevision());
   }
 
   void advanceLowerBound(Engine engine, long nowNanos) {
-    if (retentionNanos == 0
-        || (!samples.isEmpty()
-            && nowNanos - samples.getLast().timeNanos() < SAMPLE_INTERVAL_NANOS)) {
+    if (!samples.isEmpty() && nowNanos - samples.getLast().timeNanos() < SAMPLE_INTERVAL_NANOS) {
       return;
     }
     samples.addLast(new Sample(nowNanos, engine.getRevision()));
-    while (nowNanos - samples.getFirst().timeNanos() > retentionNanos) {
-      engine.retainRowHistoryFrom(
-          Math.min(
-              samples.removeFirst().revision(), engine.getRevision() - MIN_RETAINED_REVISIONS));
+    long maxBoundRevision =
+        isHeld(nowNanos) ? compactedRevision : engine.getRevision() - MIN_RETAINED_REVISIONS;
+    while (nowNanos - samples.getFirst().timeNanos() > RETENTION_NANOS) {
+      engine.retainRowHistoryFrom(Math.min(samples.removeFirst().revision(), maxBoundRevision));
     }
   }
 
-  void discardHistory(Engine engine) {
-    if (retentionNanos != 0) {
-      engine.retainRowHistoryFrom(engine.getRevision());
+  /** Under a hold it takes {@link #RETENTION_NANOS}, because a running feed is slightly behind. */
+  void compactHistory(Engine engine, long nowNanos) {
+    compactedRevision = engine.getRevision();
+    if (!isHeld(nowNanos)) {
+      startHistory(engine);
     }
+  }
+
+  private boolean isHeld(long nowNanos) {
+    return holdStartNanos.isPresent() && nowNanos - holdStartNanos.getAsLong() < HOLD_NANOS;
   }
 }

@@ -1,5 +1,6 @@
 package io.revmirror.server.service;
 
+import io.revmirror.protocol.read.RowHistoryHold;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.KeyRange;
@@ -98,7 +99,7 @@ final class AccessPolicy {
       case ViewRequest _, CloseView _, DelayProbe _, LinkProbe _, ClientPing _ -> null;
       case MirrorProgress _, StreamDemand _, MinRevisionReport _, HoldRequest _, ChunkRequest _ ->
           null;
-      case KeyspacesRequest _ -> null;
+      case KeyspacesRequest _, RowHistoryHold _ -> null;
       case Probe probe -> checkScope(probe.scope());
       case Subscribe subscribe -> checkScope(subscribe.scope());
       case FetchRequest fetch -> checkScope(fetch.scope());

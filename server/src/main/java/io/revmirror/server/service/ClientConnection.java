@@ -1,5 +1,6 @@
 package io.revmirror.server.service;
 
+import io.revmirror.protocol.read.RowHistoryHold;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.ViewExpiredException;
 import io.revmirror.engine.batch.ChangeBatch;
@@ -150,6 +151,9 @@ final class ClientConnection {
       case ViewRequest read ->
           views.handleRequest(
               read, inFlight.beginRequest(requestId, ViewReader.estimateBytes(read)));
+      case RowHistoryHold _ ->
+          raft.executeOnCoreLoop(
+              driver -> driver.getReplica().getRowHistory().renewHold(getNanoTime()));
       case ClientPing _ -> getClientMonitor().recordAnswer(connection);
       case CloseView close -> views.closeView(close.viewId());
       case Subscribe subscribe -> startStream(requestId, subscribe);

@@ -141,8 +141,7 @@ final class ConnectionViews {
 
   private static boolean isLongScan(PendingRead read) {
     try {
-      return read.request() instanceof ScanRequest scan
-          && ViewReader.isLongScan(read.view().join(), scan);
+      return ViewReader.isLongRead(read.view().join(), read.request());
     } catch (RuntimeException _) {
       return false; // The read itself reports the failure.
     }

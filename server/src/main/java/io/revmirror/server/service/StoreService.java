@@ -214,16 +214,6 @@ public final class StoreService {
     return readers.getExecutor(clientId);
   }
 
-  /** Lets {@link EngineView#getRowsAt} reach back by {@code retention}, within the memory bound. */
-  public void retainRowHistory(Duration retention) {
-    raft.executeOnCoreLoop(
-        driver ->
-            driver
-                .getReplica()
-                .getRowHistory()
-                .startRetention(raft.getEngine(), retention.toNanos()));
-  }
-
   /**
    * Commits what {@code procedure} writes, or fails with {@code NOT_LEADER}.
    *

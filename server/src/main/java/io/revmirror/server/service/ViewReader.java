@@ -1,5 +1,8 @@
 package io.revmirror.server.service;
 
+import java.util.Optional;
+import io.revmirror.protocol.read.PreviousRowsReply;
+import io.revmirror.protocol.read.PreviousRowsRequest;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.IndexDefinition;
@@ -51,14 +54,19 @@ final class ViewReader {
     return switch (request) {
       case GetRequest get -> get.key().length;
       case MultiGetRequest get -> get.keys().stream().mapToLong(key -> key.length).sum();
+      case PreviousRowsRequest previous ->
+          previous.changes().stream().mapToLong(change -> change.key().length).sum();
       case ScanRequest scan -> RequestSizes.getRangeBytes(scan.range());
       case CountRequest count -> RequestSizes.getRangeBytes(count.range());
       case CatalogRequest _, PrefixCatalogRequest _ -> 0;
     };
   }
 
-  static boolean isLongScan(EngineView view, ScanRequest scan) {
-    return scan.limit() > MAX_SHORT_SCAN_ROW_COUNT
+  static boolean isLongRead(EngineView view, ViewRequest request) {
+    if (request instanceof PreviousRowsRequest previous) {
+      return previous.changes().size() > MAX_SHORT_SCAN_ROW_COUNT;
+    }
+    return request instanceof ScanRequest scan && scan.limit() > MAX_SHORT_SCAN_ROW_COUNT
         && countRange(view, scan.space(), scan.range()) > MAX_SHORT_SCAN_ROW_COUNT;
   }
 
@@ -71,6 +79,10 @@ final class ViewReader {
       case MultiGetRequest get ->
           get.keys().stream().allMatch(identity::canReadKey)
               ? readRows(view, get.keys())
+              : AccessPolicy.createPrefixDenial(identity);
+      case PreviousRowsRequest previous ->
+          previous.changes().stream().allMatch(change -> identity.canReadKey(change.key()))
+              ? readPreviousRows(view, previous.changes())
               : AccessPolicy.createPrefixDenial(identity);
       case ScanRequest scan ->
           readRange(view, scan.space(), scan.range(), () -> scanPage(view, scan));
@@ -109,6 +121,30 @@ final class ViewReader {
       }
     }
     return new MultiGetReply(view.getRevision(), keyCount, rows);
+  }
+
+  private static Message readPreviousRows(EngineView view, List<PreviousRowsRequest.Change> changes) {
+    List<Optional<StoredRow>> rows = new ArrayList<>();
+    int sizeBytes = 0;
+    while (rows.size() < changes.size() && sizeBytes < MAX_PAGE_BYTES) {
+      PreviousRowsRequest.Change change = changes.get(rows.size());
+      if (change.revision() > view.getRevision()) {
+        return new Failure(
+            ErrorCode.FUTURE_REVISION,
+            "revision %d is above the current revision %d"
+                .formatted(change.revision(), view.getRevision()));
+      }
+      if (change.revision() <= view.getOldestRowRevision()) {
+        return new Failure(
+            ErrorCode.COMPACTED,
+            "the rows that revision %d replaced precede the row history, which starts at %d"
+                .formatted(change.revision(), view.getOldestRowRevision()));
+      }
+      StoredRow row = view.getRowsAt(change.revision() - 1).getRow(change.key());
+      rows.add(Optional.ofNullable(row));
+      sizeBytes += row == null ? 0 : row.key().length + row.value().length;
+    }
+    return new PreviousRowsReply(view.getRevision(), rows);
   }
 
   private Message readRange(EngineView view, int space, KeyRange range, Supplier<Message> read) {

@@ -39,7 +39,6 @@ class StoreServiceTest {
     cluster = EmbeddedCluster.start(directory, 3);
     for (int nodeId = 1; nodeId <= 3; nodeId++) {
       StoreService service = cluster.getNode(nodeId).getService().join();
-      service.retainRowHistory(Duration.ofHours(1));
       service.setLeaderHandler(
           (value, _) ->
               service

@@ -1,5 +1,7 @@
 package io.revmirror.client.internal.api;
 
+import io.revmirror.client.ChangeFeed;
+import io.revmirror.client.FeedOptions;
 import io.revmirror.client.BulkWriter;
 import io.revmirror.client.Client;
 import io.revmirror.client.CommitOutcome;
@@ -230,6 +232,12 @@ abstract class AbstractClient implements Client {
         createUniqueIndexCoverage(),
         options,
         new JobGuards(guards));
+  }
+
+  @Override
+  public final ChangeFeed subscribe(FeedOptions options) {
+    TransactionScope.requireOutsideBody();
+    return supervisor.openFeed(options, scope);
   }
 
   @Override

@@ -1,5 +1,12 @@
 package io.revmirror.client.internal.api;
 
+import io.revmirror.client.ChangeFeed;
+import java.util.concurrent.ConcurrentHashMap;
+import io.revmirror.client.internal.Failures;
+import io.revmirror.client.FeedOptions;
+import io.revmirror.client.internal.feed.FeedReader;
+import io.revmirror.engine.model.Scope;
+import java.util.Set;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.revmirror.client.MirrorState;
@@ -41,6 +48,7 @@ final class ClientSupervisor {
 
   private final Supplier<ClientContext> contextFactory;
   private final @Nullable RetainedState mirrorState;
+  private final Set<ChangeFeed> feeds = ConcurrentHashMap.newKeySet();
   private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
 
   /** Null if the application owns the environment, which therefore cannot be replaced. */
@@ -77,16 +85,35 @@ final class ClientSupervisor {
     return components;
   }
 
+  /** A feed has a context of its own, so a consumer that catches up delays no commit or read. */
+  ChangeFeed openFeed(FeedOptions options, Scope defaultScope) {
+    if (!isClosed) {
+      FeedReader reader = new FeedReader(contextFactory, options, defaultScope);
+      ChangeFeed feed = new DefaultChangeFeed(reader, options.includesPreviousRows(), feeds::remove);
+      feeds.add(feed);
+      if (!isClosed) {
+        return feed;
+      }
+      feed.close();
+    }
+    throw Failures.createClosedFailure();
+  }
+
   void close() {
     beginClose().close();
+    closeFeeds();
     stopWatchdog();
   }
 
   CompletableFuture<@Nullable Void> closeAsync() {
     ClientContext context = beginClose();
     return watchdog == null
-        ? context.beginClose().thenRunAsync(() -> {}, context.getConfig().executor())
+        ? context.beginClose().thenRunAsync(this::closeFeeds, context.getConfig().executor())
         : termination.copy();
+  }
+
+  private void closeFeeds() {
+    feeds.forEach(ChangeFeed::close);
   }
 
   private synchronized ClientContext beginClose() {

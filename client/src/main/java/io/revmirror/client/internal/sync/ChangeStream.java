@@ -1,5 +1,12 @@
 package io.revmirror.client.internal.sync;
 
+import io.revmirror.protocol.read.CloseView;
+import java.util.concurrent.Executor;
+import java.util.HashSet;
+import io.revmirror.protocol.read.PreviousRowsReply;
+import io.revmirror.protocol.read.PreviousRowsRequest;
+import io.revmirror.protocol.read.RowHistoryHold;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -40,14 +47,19 @@ public final class ChangeStream implements AutoCloseable {
   private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(2);
   private static final long START_TIMEOUT_NANOS = SECONDS.toNanos(10);
   private static final long MAX_OUTAGE_NANOS = SECONDS.toNanos(30);
+  private static final long HOLD_INTERVAL_TICKS = SECONDS.toNanos(60) / ClientContext.TICK_NANOS;
 
   private final ClientContext context;
   private final ClusterConnections cluster;
   private final FeedSubscriber subscriber;
   private final WorkerPool listenerPool;
-  private final List<PositionRead> reads = new ArrayList<>();
+  private final QuorumReads reads;
+  private final Set<RpcConnection> heldConnections = new HashSet<>();
   private final long savedRevision;
   private volatile ClusterSelector selector;
+  private volatile boolean holdsRowHistory;
+  private long tickCount;
+  private long lastViewId;
 
   /**
    * Starts to connect.
@@ -63,48 +75,76 @@ public final class ChangeStream implements AutoCloseable {
       @Nullable StreamPosition savedPosition,
       String name,
       @Nullable LongSupplier progressSupplier) {
-    this(environment, configuredSelector, Scope.ALL, savedPosition, name, progressSupplier);
+    this(
+        createContext(environment, configuredSelector, savedPosition, name),
+        Scope.ALL,
+        savedPosition == null ? 0 : savedPosition.revision(),
+        progressSupplier);
+  }
+
+  /** Creates a stream without a saved position, which {@code status} shows as a watch. */
+  public ChangeStream(Environment environment, ClusterSelector selector) {
+    this(environment, selector, null, "watch", null);
+  }
+
+  /**
+   * Starts {@code context}, which this stream owns from now on.
+   *
+   * @param scope the keys whose changes the batches have
+   */
+  public ChangeStream(ClientContext context, Scope scope, LongSupplier progressSupplier) {
+    this(context, scope, 0, progressSupplier);
   }
 
   private ChangeStream(
-      Environment environment,
-      ClusterSelector configuredSelector,
+      ClientContext context,
       Scope scope,
-      @Nullable StreamPosition savedPosition,
-      String name,
+      long savedRevision,
       @Nullable LongSupplier progressSupplier) {
-    ProcessHistory process = new ProcessHistory();
-    selector = configuredSelector;
-    savedRevision = savedPosition == null ? 0 : savedPosition.revision();
-    if (savedPosition != null) {
-      selector = new ClusterSelector(selector.endpoints(), savedPosition.clusterId());
-      var _ =
-          process
-              .getClusterState(savedPosition.clusterId())
-              .tryRecordRevision(savedPosition.history(), savedRevision);
-    }
-    listenerPool = environment.createWorkerPool("revmirror-stream", 1);
-    context =
-        new ClientContext(
-            new ClientConfig(
-                selector, name, CALL_TIMEOUT_NANOS, CALL_TIMEOUT_NANOS, listenerPool, process),
-            environment,
-            /* ownsEnvironment= */ false);
+    this.context = context;
+    this.savedRevision = savedRevision;
+    selector = context.getConfig().selector();
+    listenerPool = context.getEnvironment().createWorkerPool("revmirror-stream", 1);
     cluster = new ClusterConnections(context);
+    reads = new QuorumReads(cluster, context.getEnvironment().getRandom().nextLong());
     subscriber = new FeedSubscriber(context, cluster, scope, progressSupplier);
     cluster.addChangeHandler(this::onClusterChanged);
     context.addComponent(this::onTick, () -> failCalls(context.createClosedFailure()));
     context.start();
   }
 
-  /** Creates a stream without a saved position, which {@code status} shows as a watch. */
-  public ChangeStream(Environment environment, ClusterSelector selector) {
-    this(environment, selector, Scope.ALL);
+  /** Creates the context of a tool, which shares no history with other clients of the process. */
+  public static ClientContext createContext(
+      Environment environment,
+      ClusterSelector configuredSelector,
+      @Nullable StreamPosition savedPosition,
+      String name) {
+    ProcessHistory process = new ProcessHistory();
+    ClusterSelector selector = configuredSelector;
+    if (savedPosition != null) {
+      selector = new ClusterSelector(selector.endpoints(), savedPosition.clusterId());
+      var _ =
+          process
+              .getClusterState(savedPosition.clusterId())
+              .tryRecordRevision(savedPosition.history(), savedPosition.revision());
+    }
+    // A stream has no callbacks of the application.
+    return new ClientContext(
+        new ClientConfig(
+            selector, name, CALL_TIMEOUT_NANOS, CALL_TIMEOUT_NANOS, Runnable::run, process),
+        environment,
+        /* ownsEnvironment= */ false);
   }
 
-  /** Creates a watch whose batches have only the changes in {@code scope}. */
-  public ChangeStream(Environment environment, ClusterSelector selector, Scope scope) {
-    this(environment, selector, scope, null, "watch", null);
+  /** Throws if {@code revision} alone may not name a commit up to {@code current}. */
+  public static void requireUnambiguousRevision(long revision, StreamPosition current) {
+    if (revision > current.revision()) {
+      throw createFutureFailure(revision, current);
+    }
+    List<SkippedRange> ranges = current.history().skippedRanges();
+    if (SkippedRange.isLost(revision, ranges) || SkippedRange.isAmbiguous(revision, ranges)) {
+      throw Failures.fromCode(ErrorCode.HISTORY_MISMATCH, SkippedRange.findLoss(revision, ranges));
+    }
   }
 
   /** Returns the failure of a consumer whose commit of {@code revision} is not the cluster's. */
@@ -132,16 +172,43 @@ public final class ChangeStream implements AutoCloseable {
    * @param historyHash that of {@code afterRevision}, if it is known and ends a batch
    */
   public StreamFeed follow(long afterRevision, OptionalLong historyHash, StreamListener listener) {
-    StreamFeed feed = new StreamFeed(listenerPool, listener);
-    CompletableFuture<StreamPosition> start =
-        context.callOnLoop(
-            read -> {
-              feed.forwardFailure(
-                  read.thenAccept(current -> startFeed(feed, current, afterRevision, historyHash)));
-              startRead(read);
-            });
-    feed.forwardFailure(start); // A closed stream does not run the call.
-    return feed;
+    return openFeed(
+        new StreamFeed(listenerPool, listener), afterRevision, historyHash, afterRevision <= savedRevision);
+  }
+
+  /**
+   * Like {@link #follow}, after a revision that the caller has verified against a position of this
+   * stream. {@code executor} runs the events of {@code listener}, one at a time and in order.
+   */
+  public StreamFeed followVerified(long afterRevision, StreamListener listener, Executor executor) {
+    return openFeed(
+        new StreamFeed(executor, listener), afterRevision, OptionalLong.empty(), /* isKept= */ true);
+  }
+
+  /**
+   * Reads the rows that {@code changes} of this stream have replaced: at least the first. It fails
+   * with {@code COMPACTED} if no connected node retains them.
+   */
+  public CompletableFuture<PreviousRowsReply> readPreviousRows(
+      List<PreviousRowsRequest.Change> changes) {
+    return context.callOnLoop(
+        result ->
+            reads.startRead(
+                new QuorumReads.Operation<>(
+                    connection -> requestPreviousRows(connection, changes),
+                    PreviousRowsReply::revision,
+                    MAX_OUTAGE_NANOS),
+                result));
+  }
+
+  /** From now on, asks every connected node to keep the rows for {@link #readPreviousRows}. */
+  public void holdRowHistory() {
+    holdsRowHistory = true;
+  }
+
+  /** Makes the later reads of this process include {@code revision}, which this stream has seen. */
+  public void raiseMinReadRevision(long revision) {
+    cluster.raiseMinReadRevision(revision);
   }
 
   /** Fails the current feed with {@code CLOSED}, without waiting for its listener. */
@@ -151,33 +218,76 @@ public final class ChangeStream implements AutoCloseable {
     listenerPool.close();
   }
 
+  private StreamFeed openFeed(
+      StreamFeed feed, long afterRevision, OptionalLong historyHash, boolean isKept) {
+    CompletableFuture<StreamPosition> start =
+        context.callOnLoop(
+            read -> {
+              feed.forwardFailure(
+                  read.thenAccept(
+                      current -> startFeed(feed, current, afterRevision, historyHash, isKept)));
+              startRead(read);
+            });
+    feed.forwardFailure(start); // A closed stream does not run the call.
+    return feed;
+  }
+
   private void startFeed(
-      StreamFeed feed, StreamPosition current, long afterRevision, OptionalLong historyHash) {
+      StreamFeed feed,
+      StreamPosition current,
+      long afterRevision,
+      OptionalLong historyHash,
+      boolean isKept) {
     if (afterRevision > current.revision()) {
       throw historyHash.isPresent()
           ? createMismatchFailure(afterRevision)
-          : Failures.fromCode(
-              ErrorCode.FUTURE_REVISION,
-              "revision %d is above the current revision %d"
-                  .formatted(afterRevision, current.revision()));
+          : createFutureFailure(afterRevision, current);
     }
-    boolean isKept = afterRevision <= savedRevision;
-    List<SkippedRange> ranges = current.history().skippedRanges();
-    if (!isKept
-        && historyHash.isEmpty()
-        && (SkippedRange.isLost(afterRevision, ranges)
-            || SkippedRange.isAmbiguous(afterRevision, ranges))) {
-      throw Failures.fromCode(
-          ErrorCode.HISTORY_MISMATCH, SkippedRange.findLoss(afterRevision, ranges));
+    if (!isKept && historyHash.isEmpty()) {
+      requireUnambiguousRevision(afterRevision, current);
     }
     subscriber.startFeed(
         feed, afterRevision == 0 ? current.revision() : afterRevision, historyHash, isKept);
   }
 
+  private static RevmirrorException createFutureFailure(long revision, StreamPosition current) {
+    return Failures.fromCode(
+        ErrorCode.FUTURE_REVISION,
+        "revision %d is above the current revision %d".formatted(revision, current.revision()));
+  }
+
   private void startRead(CompletableFuture<StreamPosition> result) {
-    PositionRead read = new PositionRead(result);
-    reads.add(read);
-    read.sendIfIdle();
+    CompletableFuture<DelayProbe> reply = new CompletableFuture<>();
+    Futures.forwardOutcome(
+        reply.thenApply(
+            probe ->
+                new StreamPosition(
+                    requireNonNull(cluster.getClusterId()), cluster.getHistory(), probe.revision())),
+        result);
+    reads.startRead(
+        new QuorumReads.Operation<>(
+            connection -> connection.call(new DelayProbe(), DelayProbe.class, CALL_TIMEOUT_NANOS),
+            DelayProbe::revision,
+            START_TIMEOUT_NANOS),
+        reply);
+  }
+
+  private CompletableFuture<PreviousRowsReply> requestPreviousRows(
+      RpcConnection connection, List<PreviousRowsRequest.Change> changes) {
+    long viewId = ++lastViewId;
+    return connection
+        .callWithIdleTimeout(
+            new PreviousRowsRequest(viewId, changes), PreviousRowsReply.class, CALL_TIMEOUT_NANOS, MAX_OUTAGE_NANOS)
+        .whenComplete((_, _) -> connection.push(new CloseView(viewId)));
+  }
+
+  /** Any node may have to answer after a restart of the consumer, and each forgets at its own. */
+  private void renewRowHistoryHolds() {
+    for (NodeLink link : cluster.rankNodes(0)) {
+      if (holdsRowHistory && heldConnections.add(link.getConnection())) {
+        link.getConnection().push(new RowHistoryHold());
+      }
+    }
   }
 
   private void onClusterChanged() {
@@ -185,12 +295,16 @@ public final class ChangeStream implements AutoCloseable {
     if (cluster.getClusterId() != null && !endpoints.isEmpty()) {
       selector = new ClusterSelector(endpoints, cluster.getClusterId());
     }
-    List.copyOf(reads).forEach(PositionRead::sendIfIdle);
+    reads.sendIdleReads();
+    renewRowHistoryHolds();
   }
 
   private void onTick() {
-    reads.removeIf(read -> read.result.isDone());
-    List.copyOf(reads).forEach(PositionRead::countTick);
+    reads.countTick();
+    if (++tickCount % HOLD_INTERVAL_TICKS == 0) {
+      heldConnections.clear();
+    }
+    renewRowHistoryHolds();
     if (cluster.getLeader() != null) {
       return;
     }
@@ -198,7 +312,7 @@ public final class ChangeStream implements AutoCloseable {
     if (failure != null) {
       failCalls(failure);
     } else if (subscriber.getOutageTicks() * ClientContext.TICK_NANOS > MAX_OUTAGE_NANOS) {
-      subscriber.endFeed(createOutageFailure());
+      subscriber.endFeed(reads.createOutageFailure());
     }
   }
 
@@ -216,53 +330,8 @@ public final class ChangeStream implements AutoCloseable {
     return isInOtherCluster || failure.getCode() == ErrorCode.HISTORY_MISMATCH ? failure : null;
   }
 
-  private RevmirrorException createOutageFailure() {
-    return Failures.fromCode(ErrorCode.NO_QUORUM, cluster.createNoQuorumFailure().getMessage());
-  }
-
   private void failCalls(RevmirrorException failure) {
-    List.copyOf(reads).forEach(read -> read.result.completeExceptionally(failure));
+    reads.failReads(failure);
     subscriber.endFeed(failure);
-  }
-
-  /** Asks one node after the other. It counts ticks, so a pause of this process is no timeout. */
-  private final class PositionRead {
-    private final CompletableFuture<StreamPosition> result;
-    private int attemptCount;
-    private long tickCount;
-    private boolean isInFlight;
-
-    PositionRead(CompletableFuture<StreamPosition> result) {
-      this.result = result;
-    }
-
-    void countTick() {
-      if (++tickCount * ClientContext.TICK_NANOS > START_TIMEOUT_NANOS) {
-        result.completeExceptionally(createOutageFailure());
-      }
-      sendIfIdle();
-    }
-
-    void sendIfIdle() {
-      List<NodeLink> links = cluster.rankNodes(0);
-      if (isInFlight || result.isDone() || links.isEmpty()) {
-        return;
-      }
-      isInFlight = true;
-      RpcConnection connection = links.get(attemptCount++ % links.size()).getConnection();
-      LongPredicate readCheck = cluster.createReadCheck(connection);
-      Futures.addCallback(
-          connection.call(new DelayProbe(), DelayProbe.class, CALL_TIMEOUT_NANOS),
-          (reply, _) -> {
-            isInFlight = false;
-            if (reply != null && readCheck.test(reply.revision())) {
-              result.complete(
-                  new StreamPosition(
-                      requireNonNull(cluster.getClusterId()),
-                      cluster.getHistory(),
-                      reply.revision()));
-            }
-          });
-    }
   }
 }

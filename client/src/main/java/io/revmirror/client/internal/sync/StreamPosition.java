@@ -8,4 +8,9 @@ import java.util.UUID;
  *
  * @param history covers {@code revision}
  */
-public record StreamPosition(UUID clusterId, ClusterHistory history, long revision) {}
+public record StreamPosition(UUID clusterId, ClusterHistory history, long revision) {
+  /** Returns whether this is a position of the cluster {@code id}, or of one recovered from it. */
+  public boolean continuesCluster(UUID id) {
+    return clusterId.equals(id) || history.predecessorIds().contains(id);
+  }
+}

@@ -1,5 +1,6 @@
 package io.revmirror.systemtests.faults.check;
 
+import java.util.function.ToLongFunction;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.systemtests.faults.history.Checksums;
@@ -32,13 +33,18 @@ final class ReplayChecker {
   private record ViewResult(
       Promise promise, String process, long revision, List<Observation> observations) {}
 
+  private record CommitChecksums(long ofChanges, long withPreviousRows) {}
+
   private final History history;
   private final Verdict verdict;
   private final Deque<ViewResult> pendingViews;
   private final ReferenceStore store;
 
   /** For the keyspaces of each listener, the checksums of the commits that change them. */
-  private final Map<List<String>, NavigableMap<Long, Long>> commitChecksums = new HashMap<>();
+  private final Map<List<String>, NavigableMap<Long, CommitChecksums>> commitChecksums = new HashMap<>();
+
+  /** The rows before the commit that is being recorded. */
+  private final Map<String, RowState> previousRows = new HashMap<>();
 
   ReplayChecker(History history, Verdict verdict) {
     this.history = history;
@@ -49,6 +55,9 @@ final class ReplayChecker {
             .collect(Collectors.toCollection(ArrayDeque::new));
     store = new ReferenceStore(Set.of("", Items.OWNER, Items.COLOR, Items.SERIAL));
     for (Event.Notifications received : history.getEvents(Event.Notifications.class)) {
+      commitChecksums.putIfAbsent(history.getKeyspaces(received.process()), new TreeMap<>());
+    }
+    for (Event.FeedCommits received : history.getEvents(Event.FeedCommits.class)) {
       commitChecksums.putIfAbsent(history.getKeyspaces(received.process()), new TreeMap<>());
     }
   }
@@ -73,6 +82,7 @@ final class ReplayChecker {
     checkViewsBefore(Long.MAX_VALUE);
     checkFinalState();
     history.getEvents(Event.Notifications.class).forEach(this::checkNotifications);
+    history.getEvents(Event.FeedCommits.class).forEach(this::checkFeedCommits);
   }
 
   private static Stream<ViewResult> streamViews(History history) {
@@ -138,9 +148,15 @@ final class ReplayChecker {
           List<RowState> visibleChanges =
               changes.stream().filter(row -> containsKey(keyspaces, row.key())).toList();
           if (!visibleChanges.isEmpty()) {
-            checksums.put(revision, Checksums.hashCommit(visibleChanges));
+            List<RowState> replacedRows =
+                visibleChanges.stream().flatMap(row -> Stream.ofNullable(previousRows.get(row.key()))).toList();
+            checksums.put(
+                revision,
+                new CommitChecksums(
+                    Checksums.hashCommit(visibleChanges), Checksums.hashCommit(visibleChanges, replacedRows)));
           }
         });
+    changes.forEach(row -> previousRows.compute(row.key(), (_, _) -> row.version() > 0 ? row : null));
   }
 
   private static boolean containsKey(List<String> keyspaces, String key) {
@@ -274,19 +290,37 @@ final class ReplayChecker {
   }
 
   private void checkNotifications(Event.Notifications received) {
-    long expected = 0;
-    if (received.afterRevision() < received.lastRevision()) {
-      for (long checksum :
-          requireNonNull(commitChecksums.get(history.getKeyspaces(received.process())))
-              .subMap(received.afterRevision(), false, received.lastRevision(), true)
-              .values()) {
-        expected = Checksums.chainValue(expected, checksum);
-      }
-    }
+    long expected =
+        chainChecksums(received.process(), received.afterRevision(), received.lastRevision(), CommitChecksums::ofChanges);
     verdict.recordCheck(
         Promise.COMPLETE_NOTIFICATIONS,
         expected == received.checksum(),
         "a listener missed, repeated, reordered or altered a commit",
         received);
+  }
+
+  private void checkFeedCommits(Event.FeedCommits received) {
+    long expected =
+        chainChecksums(received.process(), received.afterRevision(), received.lastRevision(), CommitChecksums::withPreviousRows);
+    verdict.addStatistic("checked ranges of change feeds", 1);
+    verdict.recordCheck(
+        Promise.COMPLETE_NOTIFICATIONS,
+        expected == received.checksum(),
+        "a change feed missed, repeated, reordered or altered a commit or a previous row",
+        received);
+  }
+
+  private long chainChecksums(
+      String process, long afterRevision, long lastRevision, ToLongFunction<CommitChecksums> getter) {
+    long chain = 0;
+    if (afterRevision < lastRevision) {
+      for (CommitChecksums checksums :
+          requireNonNull(commitChecksums.get(history.getKeyspaces(process)))
+              .subMap(afterRevision, false, lastRevision, true)
+              .values()) {
+        chain = Checksums.chainValue(chain, getter.applyAsLong(checksums));
+      }
+    }
+    return chain;
   }
 }

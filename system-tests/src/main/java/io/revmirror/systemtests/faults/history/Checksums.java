@@ -23,4 +23,9 @@ public final class Checksums {
   public static long hashCommit(List<RowState> changes) {
     return changes.stream().mapToLong(Checksums::hashRow).sum();
   }
+
+  /** Like {@link #hashCommit(List)}, with the rows that the changes have replaced. */
+  public static long hashCommit(List<RowState> changes, List<RowState> previousRows) {
+    return chainValue(hashCommit(changes), hashCommit(previousRows));
+  }
 }

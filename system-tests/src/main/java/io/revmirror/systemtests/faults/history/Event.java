@@ -95,6 +95,10 @@ public sealed interface Event {
   record Notifications(String process, long afterRevision, long lastRevision, long checksum)
       implements Event {}
 
+  /** Like {@link Notifications}, for a change feed. The checksum includes the previous rows. */
+  record FeedCommits(String process, long afterRevision, long lastRevision, long checksum)
+      implements Event {}
+
   /**
    * A backup at {@code revision}, and what a new cluster that was restored from it contained.
    *

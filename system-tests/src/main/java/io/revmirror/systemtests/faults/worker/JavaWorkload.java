@@ -1,5 +1,7 @@
 package io.revmirror.systemtests.faults.worker;
 
+import org.jspecify.annotations.Nullable;
+import io.revmirror.client.RevisionFloor;
 import io.revmirror.client.Client;
 import io.revmirror.client.ClientBuilder;
 import io.revmirror.client.Mirror;
@@ -30,6 +32,7 @@ final class JavaWorkload implements Workload {
   private final Client client;
   private final ReadRecorder reads;
   private final WriteRecorder writes;
+  private final @Nullable Client feedClient;
 
   JavaWorkload(WorkerConfig config, HistoryFile history) {
     this.history = history;
@@ -41,10 +44,18 @@ final class JavaWorkload implements Workload {
     Schema schema = new Schema(config.namespace());
     reads = new ReadRecorder(client, schema, config.keySpace(), history);
     writes = new WriteRecorder(client, schema, config.keySpace(), history);
+    List<String> keyspaces = config.keyspaces().isEmpty() ? List.of("") : config.keyspaces();
     if (client instanceof Mirror mirror) {
-      List<String> keyspaces = config.keyspaces().isEmpty() ? List.of("") : config.keyspaces();
       history.appendEvent(new Event.Scope(history.getProcess(), keyspaces));
       mirror.addListener(new NotificationRecorder(history).createListener(schema, keyspaces));
+    }
+    // A feed raises the minimum revision of its process, which could hide a mirror's stale read.
+    if (!(client instanceof Mirror) || config.name().endsWith("-1")) {
+      feedClient = configureBuilder(StoreClient.builder(), config, environment).revisionFloor(new RevisionFloor()).connect();
+      Path positionFile = config.directory().resolve(config.name() + "-feed-position");
+      Thread.ofPlatform().daemon().start(new FeedRecorder(feedClient, schema, keyspaces, positionFile, history));
+    } else {
+      feedClient = null;
     }
   }
 
@@ -91,6 +102,9 @@ final class JavaWorkload implements Workload {
 
   @Override
   public void close() {
+    if (feedClient != null) {
+      feedClient.close();
+    }
     client.close();
     environment.close();
   }

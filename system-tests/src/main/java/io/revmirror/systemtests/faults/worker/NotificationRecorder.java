@@ -56,12 +56,7 @@ final class NotificationRecorder {
         for (String keyspace : keyspaces) {
           for (RowChange<String> change :
               event.getChanges(Table.ofStrings(schema.getKeyspacePrefix(keyspace)))) {
-            String key = keyspace + change.key();
-            changes.add(
-                change
-                    .row()
-                    .map(row -> Schema.toRowState(key, row))
-                    .orElseGet(() -> RowState.ofTombstone(key, event.getRevision())));
+            changes.add(Schema.toChangedRow(keyspace + change.key(), change.row(), event.getRevision()));
           }
         }
         if (!changes.isEmpty()) {

@@ -1,5 +1,6 @@
 package io.revmirror.systemtests.faults.worker;
 
+import java.util.Optional;
 import io.revmirror.client.Index;
 import io.revmirror.client.Query;
 import io.revmirror.client.RevmirrorException;
@@ -76,6 +77,11 @@ public final class Schema {
 
   static RowState toRowState(String key, Row<String> row) {
     return new RowState(key, row.value(), row.createRevision(), row.modRevision(), row.version());
+  }
+
+  /** Returns a tombstone if the commit of {@code revision} has left no {@code row}. */
+  static RowState toChangedRow(String key, Optional<Row<String>> row, long revision) {
+    return row.map(present -> toRowState(key, present)).orElseGet(() -> RowState.ofTombstone(key, revision));
   }
 
   public Observation runSelection(View view, Selection selection) {

@@ -279,6 +279,20 @@ final class HistoryTest {
   }
 
   @Test
+  void detectsFeedCommitWithoutItsPreviousRow() {
+    addCommit("second", 3, Mutation.ofPut(ROW.key(), ROW.value()));
+    RowState updated = new RowState(ROW.key(), ROW.value(), 2, 3, 2);
+    List<RowState> changes = List.of(updated, finalRows.getLast());
+    finalRows.set(finalRows.indexOf(ROW), updated);
+    events.add(
+        new Event.FeedCommits(MIRROR, 2, 3, Checksums.chainValue(0, Checksums.hashCommit(changes, List.of(ROW)))));
+    assertViolations();
+    events.add(
+        new Event.FeedCommits(MIRROR, 2, 3, Checksums.chainValue(0, Checksums.hashCommit(changes, List.of()))));
+    assertViolations(Promise.COMPLETE_NOTIFICATIONS);
+  }
+
+  @Test
   void detectsUnmirroredKeyThatReadsAsAbsent() {
     Selection absentKey = Selection.ofKey("other/absent");
     events.add(new Event.Scope(MIRROR, List.of(Items.KEY_PREFIX)));

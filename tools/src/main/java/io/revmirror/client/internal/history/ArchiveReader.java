@@ -284,7 +284,7 @@ public record ArchiveReader(Disk disk, Path directory, Catalog catalog) {
     }
   }
 
-  private List<Segment> selectSegments(long baseRevision, long lastRevision) {
+  List<Segment> selectSegments(long baseRevision, long lastRevision) {
     catalog.requireRevisions(baseRevision, lastRevision);
     return catalog.segments().stream()
         .filter(

@@ -1,5 +1,7 @@
 package io.revmirror.client.internal.history;
 
+import java.io.Closeable;
+import org.jspecify.annotations.Nullable;
 import com.github.luben.zstd.Zstd;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.OriginSection;
@@ -57,38 +59,9 @@ final class BlockCodec {
       long requiredRevision,
       ObjLongConsumer<ChangeBatch> action)
       throws IOException {
-    if (segment.fileBytes() == 0) {
-      return;
-    }
-    Path path = directory.resolve(segment.getFileName());
-    long revision = segment.baseRevision();
-    try (DiskFile file = disk.openForReading(path)) {
-      BlockReader blocks = new BlockReader(file, segment.fileBytes());
-      while (blocks.offset < segment.fileBytes()) {
-        ByteReader reader = blocks.readBlock();
-        while (reader.hasRemaining()) {
-          byte[] bytes = reader.readBytes();
-          boolean isTimeVerified = bytes.length > 0;
-          ChangeBatch batch = ChangeBatch.decode(isTimeVerified ? bytes : reader.readBytes());
-          requireRevision(batch.getBaseRevision(), revision);
-          if (batch.getRevision() == segment.lastRevision()
-              && batch.getHistoryHash() != segment.historyHash()) {
-            throw Catalog.createDamageFailure(path, "it belongs to another history");
-          }
-          action.accept(batch, isTimeVerified ? OriginSection.readTimeMillis(batch).orElse(0) : 0);
-          revision = batch.getRevision();
-        }
-      }
-      requireRevision(revision, segment.lastRevision());
-    } catch (NoSuchFileException _) {
-      throw Catalog.createDamageFailure(path, "it is missing");
-    } catch (MalformedDataException | EOFException e) {
-      if (revision < requiredRevision) {
-        throw Catalog.createDamageFailure(path, e.getMessage());
-      }
-    } catch (IOException e) {
-      if (revision < requiredRevision) {
-        throw e;
+    try (SegmentReader reader = new SegmentReader(disk, directory, segment, requiredRevision)) {
+      for (ChangeBatch batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
+        action.accept(batch, reader.isTimeVerified ? OriginSection.readTimeMillis(batch).orElse(0) : 0);
       }
     }
   }
@@ -104,6 +77,78 @@ final class BlockCodec {
     checksum.update(header, Integer.BYTES, HEADER_BYTES - Integer.BYTES);
     checksum.update(compressed);
     return (int) checksum.getValue();
+  }
+
+  /** Reads the batches of one segment, and holds one block at a time. */
+  static final class SegmentReader implements Closeable {
+    private final Disk disk;
+    private final Path path;
+    private final Segment segment;
+    private final long requiredRevision;
+    private @Nullable BlockReader blocks;
+    private ByteReader block = new ByteReader(new byte[0]);
+    private long revision;
+    private boolean isTimeVerified;
+
+    SegmentReader(Disk disk, Path directory, Segment segment, long requiredRevision) {
+      this.disk = disk;
+      this.path = directory.resolve(segment.getFileName());
+      this.segment = segment;
+      this.requiredRevision = requiredRevision;
+      revision = segment.baseRevision();
+    }
+
+    /** Returns null at the end, or at a damaged or unreadable block after the required revision. */
+    @Nullable ChangeBatch readBatch() throws IOException {
+      try {
+        return segment.fileBytes() > 0 && hasNextBatch() ? decodeBatch() : null;
+      } catch (NoSuchFileException _) {
+        throw Catalog.createDamageFailure(path, "it is missing");
+      } catch (MalformedDataException | EOFException e) {
+        if (revision < requiredRevision) {
+          throw Catalog.createDamageFailure(path, e.getMessage());
+        }
+      } catch (IOException e) {
+        if (revision < requiredRevision) {
+          throw e;
+        }
+      }
+      return null;
+    }
+
+    @Override
+    public void close() throws IOException {
+      if (blocks != null) {
+        blocks.file.close();
+      }
+    }
+
+    private boolean hasNextBatch() throws IOException {
+      if (blocks == null) {
+        blocks = new BlockReader(disk.openForReading(path), segment.fileBytes());
+      }
+      while (!block.hasRemaining()) {
+        if (blocks.offset >= segment.fileBytes()) {
+          requireRevision(revision, segment.lastRevision());
+          return false;
+        }
+        block = blocks.readBlock();
+      }
+      return true;
+    }
+
+    private ChangeBatch decodeBatch() {
+      byte[] bytes = block.readBytes();
+      isTimeVerified = bytes.length > 0;
+      ChangeBatch batch = ChangeBatch.decode(isTimeVerified ? bytes : block.readBytes());
+      requireRevision(batch.getBaseRevision(), revision);
+      if (batch.getRevision() == segment.lastRevision()
+          && batch.getHistoryHash() != segment.historyHash()) {
+        throw Catalog.createDamageFailure(path, "it belongs to another history");
+      }
+      revision = batch.getRevision();
+      return batch;
+    }
   }
 
   private static final class BlockReader {

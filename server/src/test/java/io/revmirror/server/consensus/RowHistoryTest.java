@@ -1,0 +1,58 @@
+package io.revmirror.server.consensus;
+
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import io.revmirror.engine.batch.ChangeBatchBuilder;
+import java.time.Duration;
+import io.revmirror.engine.Engine;
+import io.revmirror.engine.EngineView;
+import io.revmirror.engine.store.OffHeapEngine;
+import org.junit.jupiter.api.Test;
+import io.revmirror.engine.model.TransactionId;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class RowHistoryTest {
+  private static final int COMMIT_COUNT = 1500;
+
+  @AutoClose private final Engine engine = OffHeapEngine.createEmpty(1, 0);
+  private final RowHistory history = new RowHistory();
+  private long nowNanos;
+
+  @BeforeEach
+  void commitRows() {
+    history.startHistory(engine);
+    ChangeBatchBuilder batch = new ChangeBatchBuilder(1, 0);
+    for (int version = 1; version <= COMMIT_COUNT; version++) {
+      batch.beginCommit(TransactionId.NONE).putRow(new byte[1], new byte[1], 2, version).endCommit();
+    }
+    engine.apply(batch.build());
+    engine.publish();
+  }
+
+  @Test
+  void holdKeepsOldVersionsForOneDay() {
+    history.renewHold(nowNanos);
+
+    assertThat(findOldestRevisionAfter(Duration.ofHours(23))).isOne();
+    assertThat(findOldestRevisionAfter(Duration.ofHours(2))).isEqualTo(engine.getRevision() - 1000);
+  }
+
+  @Test
+  void compactionUnderAHoldDropsVersionsAfterOneMinute() {
+    history.renewHold(nowNanos);
+    history.compactHistory(engine, nowNanos);
+
+    assertThat(findOldestRevisionAfter(Duration.ofSeconds(50))).isOne();
+    assertThat(findOldestRevisionAfter(Duration.ofSeconds(20))).isEqualTo(engine.getRevision());
+  }
+
+  private long findOldestRevisionAfter(Duration delay) {
+    history.advanceLowerBound(engine, nowNanos);
+    nowNanos += delay.toNanos();
+    history.advanceLowerBound(engine, nowNanos);
+    engine.publish();
+    try (EngineView view = engine.openView()) {
+      return view.getOldestRowRevision();
+    }
+  }
+}
