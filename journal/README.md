@@ -117,6 +117,7 @@ the performance targets, which are [under Measurements](#measurements).
 
 ## Client library
 
+- [change-feed](change-feed.md): Previous rows come from the nodes' row history or a backup, not from the log, and a position names its epoch.
 - [one-subscription](one-subscription.md): Mirrors, backups, reverts and watches stream through one class, over the client's connections.
 - [tools-module](tools-module.md): The admin client, backups and reverts are a second jar with the same packages.
 - [client-design](client-design.md): Connect to every node, resolve an interrupted attempt instead of resending it, and run one state machine for all calls.

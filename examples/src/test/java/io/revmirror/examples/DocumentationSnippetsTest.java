@@ -114,6 +114,12 @@ class DocumentationSnippetsTest {
   }
 
   @Test
+  void changeFeedPageReceivesItsCommit() throws Exception {
+    runSnippets(Path.of("../docs/change-feed.md"));
+    assertThat(mirror.read(view -> view.get(DEVICES, "truck-17")).value().orElseThrow()).contains("globex");
+  }
+
+  @Test
   void javaApiPageWritesItsDevices() throws Exception {
     runSnippets(Path.of("../docs/java-api.md"));
     assertThat(

@@ -1,5 +1,6 @@
 package io.revmirror.protocol.read;
 
+import org.jspecify.annotations.Nullable;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import java.util.List;
@@ -10,24 +11,29 @@ import io.revmirror.engine.model.StoredRow;
 /**
  * Answers a {@link PreviousRowsRequest} on a view of {@code revision}.
  *
- * @param rows one for each of the first changes, until the byte limit of a page was reached
+ * @param entries one for each of the first changes, until the byte limit of a page was reached
  */
-public record PreviousRowsReply(long revision, List<Optional<StoredRow>> rows) implements Message {
+public record PreviousRowsReply(long revision, List<Entry> entries) implements Message {
+  /** {@code row} is null if the key had none. */
+  public record Entry(@Nullable StoredRow row) {
+    private static Entry readFrom(ByteReader reader) {
+      return new Entry(reader.readBoolean() ? StoredRow.readFrom(reader) : null);
+    }
+
+    private void writeTo(ByteWriter writer) {
+      writer.writeBoolean(row != null);
+      if (row != null) {
+        row.writeTo(writer);
+      }
+    }
+  }
+
   public static PreviousRowsReply readFrom(ByteReader reader) {
-    return new PreviousRowsReply(reader.readVarLong(), reader.readList(PreviousRowsReply::readRow));
+    return new PreviousRowsReply(reader.readVarLong(), reader.readList(Entry::readFrom));
   }
 
   @Override
   public void writeTo(ByteWriter writer) {
-    writer.writeVarLong(revision).writeList(rows, PreviousRowsReply::writeRow);
-  }
-
-  private static Optional<StoredRow> readRow(ByteReader reader) {
-    return reader.readBoolean() ? Optional.of(StoredRow.readFrom(reader)) : Optional.empty();
-  }
-
-  private static void writeRow(Optional<StoredRow> row, ByteWriter writer) {
-    writer.writeBoolean(row.isPresent());
-    row.ifPresent(present -> present.writeTo(writer));
+    writer.writeVarLong(revision).writeList(entries, Entry::writeTo);
   }
 }

@@ -124,7 +124,7 @@ final class ViewReader {
   }
 
   private static Message readPreviousRows(EngineView view, List<PreviousRowsRequest.Change> changes) {
-    List<Optional<StoredRow>> rows = new ArrayList<>();
+    List<PreviousRowsReply.Entry> rows = new ArrayList<>();
     int sizeBytes = 0;
     while (rows.size() < changes.size() && sizeBytes < MAX_PAGE_BYTES) {
       PreviousRowsRequest.Change change = changes.get(rows.size());
@@ -141,7 +141,7 @@ final class ViewReader {
                 .formatted(change.revision(), view.getOldestRowRevision()));
       }
       StoredRow row = view.getRowsAt(change.revision() - 1).getRow(change.key());
-      rows.add(Optional.ofNullable(row));
+      rows.add(new PreviousRowsReply.Entry(row));
       sizeBytes += row == null ? 0 : row.key().length + row.value().length;
     }
     return new PreviousRowsReply(view.getRevision(), rows);

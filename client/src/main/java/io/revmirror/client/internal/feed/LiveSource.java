@@ -214,7 +214,7 @@ final class LiveSource implements CommitSource, StreamListener {
       throw Futures.rethrowFailure(requireNonNull(e.getCause()));
     }
     page = null;
-    reply.rows().forEach(row -> incompleteChanges.removeFirst().setPreviousRow(row.orElse(null)));
+    reply.entries().forEach(entry -> incompleteChanges.removeFirst().setPreviousRow(entry.row()));
     readAhead();
     return true;
   }

@@ -1,0 +1,45 @@
+# The change feed
+
+**Problem.** A consumer that restarted could resume `watch` only by a bare revision, only as far back as the log, and without the values that a commit replaced.
+Java had only a mirror's listeners, which replace missed commits with a reload.
+
+## Where previous rows come from
+
+The log has only new values. All verdicts are by reasoning; only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| The leader writes them into each commit | An update's bytes double in the log and in the stream of every mirror, because the history hash covers them. |
+| The same, for declared prefixes | It reaches as far as the log. But it needs a declaration before the first commit of interest, and every mirror still pays. |
+| Each node writes an undo log | A second log with its own retention, quota and recovery, and a read of each replaced row on the apply thread. |
+| The consumer holds a mirror | It needs a snapshot from before its position, and nodes keep only recent ones. |
+| Read them from the row history that nodes keep for the etcd API, and from a backup beyond that | Chosen. No format changes, and nobody else pays. |
+
+That history had one minute, less than a deploy of the consumer. A feed therefore pushes a hold to every node, which suspends the age limit for 24 hours and leaves the memory bound.
+A setting would have been one more thing to get wrong before the first outage. `compact` dropped the history at once on all nodes, which would have failed a running feed that is
+milliseconds behind, so under a hold it takes a minute.
+
+The rows are a read on a view, not a part of the stream. That reuses the role check, the page limit and the read threads, and lets any node answer. It adds a read index and a round trip to a commit's latency.
+
+From a backup, loading the state as `export` does would take a mirror's memory for a consumer that missed five minutes. A first pass sets a bit for the hash of each key that changes
+after the position, and only those rows of the snapshot are kept.
+
+## Positions
+
+A bare revision is continued by any cluster that has reached it, and by a disk that was rolled back and has reused it. A history hash exists only at the end of a batch, and cannot be compared
+after a compaction. A position has the cluster id and the random id of the revision's epoch, which the cluster remembers for 1,024 elections. A backup is read only up to its last
+revision in common with the cluster, because it may have saved commits that a recovery lost.
+
+## Pull, not a listener
+
+The consumer's thread runs the stream's events when it polls. So back pressure is the existing pause of the socket, an exception of the consumer needs no policy, and after any failure the feed
+opens a new source at its position.
+
+## Measurements
+
+MEASUREMENTS
+
+## Tests
+
+`KilledConsumerTest` kills a `watch` process at a random line, with compactions and restarts of the leader, and compares what it consumed with a model. In the fault test, three workers consume a feed
+and resume from a file after each kill.
