@@ -37,7 +37,18 @@ opens a new source at its position.
 
 ## Measurements
 
-MEASUREMENTS
+`time-change-feed INSTALLATION 20000000 1000000 1`: one node with 20 million rows of about 40 bytes, and commits of two random rows. The node, the writer and the consumer shared five cores with other
+programs, on a machine whose load average was 30 to 55. The Java consumer had a heap of 128 MiB. Three alternated runs each.
+
+| Case | Without previous rows | With them |
+|---|---|---|
+| From the start of a commit to the consumer, at 2,000 a second: p50 (ms) | 3.7, 4.3, 5.7 | 5.8, 5.2, 5.6 |
+| p99 (ms) | 12.0, 13.5, 17.3 | 16.4, 15.4, 14.6 |
+| A million commits from the node, over a minute after the last (s) | 4.4, 5.1, 5.2 | 9.2, 9.4, 11.0 |
+| The same from a backup, after `compact` (s) | 3.0, 7.2, 8.5 | 32.7, 47.6, 43.1 |
+| Of that, up to the first commit (s) | 1.1, 2.1, 3.2 | 22.3, 32.6, 28.1 |
+
+`watch --json --previous` first took 45 s for that million. It ran without the optimizing compiler, as short commands do, and built a JSON tree for each row.
 
 ## Tests
 

@@ -17,8 +17,8 @@ public interface ChangeFeed extends AutoCloseable {
    *
    * @throws UnavailableException if the store has been unavailable for 30 s
    * @throws RejectedException with {@code COMPACTED} if neither a reachable node nor the backup has
-   *     the next commit, or its previous rows; with {@code HISTORY_MISMATCH} if the store has lost a
-   *     commit that this process has seen; or with {@code CLOSED}
+   *     the next commit, or its previous rows; with {@code HISTORY_MISMATCH} if the store has lost
+   *     a commit that this process has seen; or with {@code CLOSED}
    */
   Optional<FeedCommit> pollCommit(Duration timeout) throws InterruptedException;
 

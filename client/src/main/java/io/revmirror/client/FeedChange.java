@@ -3,8 +3,8 @@ package io.revmirror.client;
 import java.util.Optional;
 
 /**
- * The change of one row in a {@link FeedCommit}. Each call decodes a new copy of its row, and throws
- * a {@link RejectedException} if the table cannot decode it.
+ * The change of one row in a {@link FeedCommit}. Each call decodes a new copy of its row, and
+ * throws a {@link RejectedException} if the table cannot decode it.
  */
 public interface FeedChange<T> {
   /** Returns the key without the prefix of the table. */

@@ -1,9 +1,9 @@
 package io.revmirror.client;
 
 import io.revmirror.engine.model.CommitOrigin;
+import io.revmirror.engine.model.TransactionId;
 import java.util.List;
 import java.util.Optional;
-import io.revmirror.engine.model.TransactionId;
 
 /** One commit of a {@link ChangeFeed}, with all of its changes to the subscribed keys. */
 public interface FeedCommit {

@@ -1,11 +1,12 @@
 package io.revmirror.client;
 
+import static java.util.Objects.requireNonNull;
+
+import java.nio.file.Path;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.nio.file.Path;
-import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
 
 /** The settings of a {@link ChangeFeed}. Immutable: each {@code with} method returns a copy. */
 public final class FeedOptions {
@@ -48,13 +49,19 @@ public final class FeedOptions {
     if (revision < 1) {
       throw new IllegalArgumentException("revision must be positive: " + revision);
     }
-    return new FeedOptions(null, revision, keyPrefix, keyspaces, includesPreviousRows, backupDirectory);
+    return new FeedOptions(
+        null, revision, keyPrefix, keyspaces, includesPreviousRows, backupDirectory);
   }
 
   /** Delivers only the changes of raw keys that start with {@code keyPrefix}. */
   public FeedOptions withKeyPrefix(String keyPrefix) {
     return new FeedOptions(
-        position, afterRevision, requireNonNull(keyPrefix, "keyPrefix"), keyspaces, includesPreviousRows, backupDirectory);
+        position,
+        afterRevision,
+        requireNonNull(keyPrefix, "keyPrefix"),
+        keyspaces,
+        includesPreviousRows,
+        backupDirectory);
   }
 
   /**
@@ -63,7 +70,12 @@ public final class FeedOptions {
    */
   public FeedOptions withKeyspaces(String... keyspaces) {
     return new FeedOptions(
-        position, afterRevision, keyPrefix, List.of(keyspaces), includesPreviousRows, backupDirectory);
+        position,
+        afterRevision,
+        keyPrefix,
+        List.of(keyspaces),
+        includesPreviousRows,
+        backupDirectory);
   }
 
   /**

@@ -1,9 +1,9 @@
 package io.revmirror.client;
 
 import java.util.HexFormat;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.UUID;
 
 /**
  * Where a {@link ChangeFeed} resumes. Unlike a bare revision it names one commit of one history, so
@@ -15,7 +15,8 @@ import java.util.UUID;
  */
 public record FeedPosition(long revision, long epochId, UUID clusterId) {
   private static final Pattern SYNTAX =
-      Pattern.compile("([1-9][0-9]{0,17}):([0-9a-f]{16}):([0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12})");
+      Pattern.compile(
+          "([1-9][0-9]{0,17}):([0-9a-f]{16}):([0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12})");
 
   /** Requires a positive revision. */
   public FeedPosition {

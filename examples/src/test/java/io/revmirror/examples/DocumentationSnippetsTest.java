@@ -116,7 +116,8 @@ class DocumentationSnippetsTest {
   @Test
   void changeFeedPageReceivesItsCommit() throws Exception {
     runSnippets(Path.of("../docs/change-feed.md"));
-    assertThat(mirror.read(view -> view.get(DEVICES, "truck-17")).value().orElseThrow()).contains("globex");
+    assertThat(mirror.read(view -> view.get(DEVICES, "truck-17")).value().orElseThrow())
+        .contains("globex");
   }
 
   @Test

@@ -1,16 +1,16 @@
 package io.revmirror.bench.drivers;
 
-import java.util.Arrays;
-import java.time.Duration;
+import io.revmirror.client.ChangeFeed;
 import io.revmirror.client.FeedChange;
 import io.revmirror.client.FeedOptions;
-import java.util.List;
-import java.nio.file.Path;
-import java.util.Random;
-import java.util.concurrent.Semaphore;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.Table;
-import io.revmirror.client.ChangeFeed;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -33,7 +33,9 @@ public final class FeedDriver {
   public static void main(String[] arguments) throws InterruptedException {
     int first = Integer.parseInt(arguments[2]);
     int second = Integer.parseInt(arguments[3]);
-    FeedOptions options = FeedOptions.DEFAULT.withPreviousRows(arguments.length > 4 && Boolean.parseBoolean(arguments[4]));
+    FeedOptions options =
+        FeedOptions.DEFAULT.withPreviousRows(
+            arguments.length > 4 && Boolean.parseBoolean(arguments[4]));
     try (StoreClient client = StoreClient.builder().endpoints(arguments[0]).connect()) {
       switch (arguments[1]) {
         case "update" -> updateRows(client, first, second, 0);
@@ -41,14 +43,17 @@ public final class FeedDriver {
         case "drain" ->
             drainFeed(
                 client,
-                options.withStartAfter(first).withBackupDirectory(arguments.length > 5 ? Path.of(arguments[5]) : null),
+                options
+                    .withStartAfter(first)
+                    .withBackupDirectory(arguments.length > 5 ? Path.of(arguments[5]) : null),
                 second);
         default -> throw new IllegalArgumentException("unknown mode " + arguments[1]);
       }
     }
   }
 
-  private static void updateRows(StoreClient client, int rowCount, int commitCount, long intervalNanos) {
+  private static void updateRows(
+      StoreClient client, int rowCount, int commitCount, long intervalNanos) {
     Semaphore permits = new Semaphore(MAX_IN_FLIGHT_COUNT);
     Random random = new Random();
     long startNanos = System.nanoTime();
@@ -74,24 +79,32 @@ public final class FeedDriver {
       throws InterruptedException {
     long[] latencies = new long[rate * LATENCY_SECONDS];
     try (ChangeFeed feed = client.subscribe(options)) {
-      Thread writer = Thread.ofPlatform().start(() -> updateRows(client, rowCount, latencies.length, 1_000_000_000 / rate));
+      Thread writer =
+          Thread.ofPlatform()
+              .start(() -> updateRows(client, rowCount, latencies.length, 1_000_000_000 / rate));
       for (int index = 0; index < latencies.length; index++) {
-        FeedChange<String> change = feed.pollCommit(TIMEOUT).orElseThrow().getChanges(GRANTS).getFirst();
-        latencies[index] = System.nanoTime() - Long.parseLong(change.getRow().orElseThrow().value());
+        FeedChange<String> change =
+            feed.pollCommit(TIMEOUT).orElseThrow().getChanges(GRANTS).getFirst();
+        latencies[index] =
+            System.nanoTime() - Long.parseLong(change.getRow().orElseThrow().value());
       }
       writer.join();
     }
     long[] sorted = Arrays.stream(latencies).skip(latencies.length / 2).sorted().toArray();
-    System.out.printf("p50 %.1f ms, p99 %.1f ms%n", sorted[sorted.length / 2] / 1e6, sorted[sorted.length * 99 / 100] / 1e6);
+    System.out.printf(
+        "p50 %.1f ms, p99 %.1f ms%n",
+        sorted[sorted.length / 2] / 1e6, sorted[sorted.length * 99 / 100] / 1e6);
   }
 
-  private static void drainFeed(StoreClient client, FeedOptions options, long lastRevision) throws InterruptedException {
+  private static void drainFeed(StoreClient client, FeedOptions options, long lastRevision)
+      throws InterruptedException {
     long startNanos = System.nanoTime();
     long firstNanos = 0;
     long rowCount = 0;
     try (ChangeFeed feed = client.subscribe(options)) {
       while (feed.getPosition().revision() < lastRevision) {
-        for (FeedChange<String> change : feed.pollCommit(TIMEOUT).orElseThrow().getChanges(GRANTS)) {
+        for (FeedChange<String> change :
+            feed.pollCommit(TIMEOUT).orElseThrow().getChanges(GRANTS)) {
           firstNanos = rowCount == 0 ? System.nanoTime() : firstNanos;
           rowCount += change.getRow().stream().count();
           rowCount += options.includesPreviousRows() ? change.getPreviousRow().stream().count() : 0;
@@ -99,7 +112,10 @@ public final class FeedDriver {
       }
       System.out.printf(
           "%d rows decoded, the first after %.2f s, the last after %.2f s; %s%n",
-          rowCount, (firstNanos - startNanos) / 1e9, (System.nanoTime() - startNanos) / 1e9, feed.getStatistics());
+          rowCount,
+          (firstNanos - startNanos) / 1e9,
+          (System.nanoTime() - startNanos) / 1e9,
+          feed.getStatistics());
     }
   }
 }

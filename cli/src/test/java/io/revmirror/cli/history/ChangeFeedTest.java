@@ -1,32 +1,33 @@
 package io.revmirror.cli.history;
 
-import java.util.ArrayList;
-import io.revmirror.client.history.model.BackupSchedule;
-import java.util.stream.Collectors;
-import io.revmirror.cli.CommandRun;
-import java.time.Duration;
-import io.revmirror.protocol.ErrorCode;
-import io.revmirror.client.FeedCommit;
-import io.revmirror.client.metrics.FeedMetrics;
-import io.revmirror.client.FeedOptions;
-import io.revmirror.client.FeedPosition;
-import java.io.IOException;
-import java.util.List;
-import io.revmirror.client.Mirror;
-import java.util.Optional;
-import java.nio.file.Path;
-import io.revmirror.client.RevmirrorException;
-import io.revmirror.client.Row;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.revmirror.client.Table;
-import org.junit.jupiter.api.Test;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
-import io.revmirror.client.View;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
-import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.revmirror.cli.CommandRun;
 import io.revmirror.client.ChangeFeed;
+import io.revmirror.client.FeedCommit;
+import io.revmirror.client.FeedOptions;
+import io.revmirror.client.FeedPosition;
+import io.revmirror.client.Mirror;
+import io.revmirror.client.RevmirrorException;
+import io.revmirror.client.Row;
+import io.revmirror.client.Table;
+import io.revmirror.client.View;
+import io.revmirror.client.history.model.BackupSchedule;
+import io.revmirror.client.metrics.FeedMetrics;
+import io.revmirror.protocol.ErrorCode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
 
 class ChangeFeedTest extends BackupFixture {
   private static final FeedOptions FROM_START = FeedOptions.DEFAULT.withStartAfter(1);
@@ -58,10 +59,14 @@ class ChangeFeedTest extends BackupFixture {
       long otherRevision = commitWrites("", "b/2=x");
       await()
           .atMost(TIMEOUT)
-          .until(() -> feed.pollCommit(Duration.ofMillis(50)).isEmpty() && feed.getPosition().revision() == otherRevision);
+          .until(
+              () ->
+                  feed.pollCommit(Duration.ofMillis(50)).isEmpty()
+                      && feed.getPosition().revision() == otherRevision);
       SimpleMeterRegistry registry = new SimpleMeterRegistry();
       new FeedMetrics(feed).bindTo(registry);
-      assertThat(registry.get("revmirror.feed.revision").gauge().value()).isEqualTo(otherRevision);
+      assertThat(registry.get("revmirror.feed.revision").gauge().value())
+          .isEqualTo((double) otherRevision);
       assertThat(registry.get("revmirror.feed.commits").functionCounter().count()).isOne();
 
       client.close();
@@ -92,10 +97,13 @@ class ChangeFeedTest extends BackupFixture {
       assertThat(pollCommits(feed, 1)).containsExactly("other:1>6");
       assertThat(feed.getStatistics().backupCommitCount()).isBetween(2L, 3L);
     }
-    assertThat(runOnBackup("watch --previous --limit=1 --after=" + revision).waitForOutput().lines())
+    assertThat(
+            runOnBackup("watch --previous --limit=1 --after=" + revision).waitForOutput().lines())
         .satisfiesExactly(
             line -> assertThat(line).contains("\"value\":\"3\"", "\"previous\":{\"value\":\"2\""),
-            line -> assertThat(line).contains("\"delete\"", "\"previous\":{\"value\":\"1\"", "last_in_commit"));
+            line ->
+                assertThat(line)
+                    .contains("\"delete\"", "\"previous\":{\"value\":\"1\"", "last_in_commit"));
   }
 
   @Test
@@ -110,7 +118,8 @@ class ChangeFeedTest extends BackupFixture {
 
     try (ChangeFeed feed = client.subscribe(FROM_START.withBackupDirectory(backupDirectory))) {
       assertThat(pollCommits(feed, 1)).containsExactly("a:>1");
-      assertThatThrownBy(() -> feed.pollCommit(TIMEOUT)).hasMessageContaining("the backup has a gap");
+      assertThatThrownBy(() -> feed.pollCommit(TIMEOUT))
+          .hasMessageContaining("the backup has a gap");
     }
   }
 
@@ -140,7 +149,8 @@ class ChangeFeedTest extends BackupFixture {
     waitUntilSaved();
     runCommand("compact").waitForJson(0);
 
-    try (Mirror mirror = Mirror.builder().endpoints(cluster.getEndpoints()).keyspaces("a/").connect();
+    try (Mirror mirror =
+            Mirror.builder().endpoints(cluster.getEndpoints()).keyspaces("a/").connect();
         ChangeFeed feed = mirror.subscribe(FROM_START.withBackupDirectory(backupDirectory))) {
       assertThat(pollCommits(feed, 1)).containsExactly("a/1:>1");
       commitWrites("", "b/1=2");
@@ -159,8 +169,11 @@ class ChangeFeedTest extends BackupFixture {
 
     restoreCluster(backupDirectory.toString());
 
-    assertFailure(() -> client.subscribe(FeedOptions.DEFAULT.withStartAfter(position)), ErrorCode.HISTORY_MISMATCH);
-    assertThat(getErrorCode(runOnBackup("watch --after=" + position))).isEqualTo("HISTORY_MISMATCH");
+    assertFailure(
+        () -> client.subscribe(FeedOptions.DEFAULT.withStartAfter(position)),
+        ErrorCode.HISTORY_MISMATCH);
+    assertThat(getErrorCode(runOnBackup("watch --after=" + position)))
+        .isEqualTo("HISTORY_MISMATCH");
     assertThat(getErrorCode(runOnBackup("watch --after=1"))).isEqualTo("CLUSTER_MISMATCH");
   }
 
@@ -175,7 +188,9 @@ class ChangeFeedTest extends BackupFixture {
     recoverAndCommit(oldDisk);
     runCommand("compact").waitForJson(0);
 
-    assertFailure(() -> client.subscribe(FeedOptions.DEFAULT.withStartAfter(lost)), ErrorCode.HISTORY_MISMATCH);
+    assertFailure(
+        () -> client.subscribe(FeedOptions.DEFAULT.withStartAfter(lost)),
+        ErrorCode.HISTORY_MISMATCH);
     try (ChangeFeed feed = client.subscribe(FROM_START.withBackupDirectory(backupDirectory))) {
       assertThat(pollCommits(feed, 1)).containsExactly("a:>kept");
       assertFailure(() -> feed.pollCommit(TIMEOUT), ErrorCode.HISTORY_MISMATCH);
@@ -209,7 +224,10 @@ class ChangeFeedTest extends BackupFixture {
     commitWrites("", "a/1=x");
 
     assertThat(watch.waitForOutput()).doesNotContain("b/1", "previous");
-    assertThat(runCommand("watch --after=" + position.toString().substring(0, 40)).waitForJson(2).toString())
+    assertThat(
+            runCommand("watch --after=" + position.toString().substring(0, 40))
+                .waitForJson(2)
+                .toString())
         .contains("--after must be a position");
   }
 
@@ -217,12 +235,14 @@ class ChangeFeedTest extends BackupFixture {
     try (ChangeFeed feed = client.subscribe(FeedOptions.DEFAULT.withPreviousRows(false))) {
       commitWrites("", write);
       FeedCommit commit = feed.pollCommit(TIMEOUT).orElseThrow();
-      assertThatThrownBy(commit.getChanges(ROWS).getFirst()::getPreviousRow).isInstanceOf(IllegalStateException.class);
+      assertThatThrownBy(commit.getChanges(ROWS).getFirst()::getPreviousRow)
+          .isInstanceOf(IllegalStateException.class);
       return commit.getPosition();
     }
   }
 
-  private static List<String> pollCommits(ChangeFeed feed, int commitCount) throws InterruptedException {
+  private static List<String> pollCommits(ChangeFeed feed, int commitCount)
+      throws InterruptedException {
     List<String> commits = new ArrayList<>();
     while (commits.size() < commitCount) {
       commits.add(formatCommit(feed.pollCommit(TIMEOUT).orElseThrow()));
@@ -233,7 +253,13 @@ class ChangeFeedTest extends BackupFixture {
   /** Returns {@code key:previous>value} for each change. */
   private static String formatCommit(FeedCommit commit) {
     return commit.getChanges(Table.RAW).stream()
-        .map(change -> change.getKey() + ":" + formatRow(change.getPreviousRow()) + ">" + formatRow(change.getRow()))
+        .map(
+            change ->
+                change.getKey()
+                    + ":"
+                    + formatRow(change.getPreviousRow())
+                    + ">"
+                    + formatRow(change.getRow()))
         .collect(Collectors.joining(" "));
   }
 
@@ -243,6 +269,8 @@ class ChangeFeedTest extends BackupFixture {
 
   private static void assertFailure(ThrowingCallable call, ErrorCode expectedCode) {
     assertThatThrownBy(call)
-        .isInstanceOfSatisfying(RevmirrorException.class, failure -> assertThat(failure.getCode()).isEqualTo(expectedCode));
+        .isInstanceOfSatisfying(
+            RevmirrorException.class,
+            failure -> assertThat(failure.getCode()).isEqualTo(expectedCode));
   }
 }

@@ -1,33 +1,34 @@
 package io.revmirror.cli.history;
 
-import java.util.ArrayList;
-import io.revmirror.client.history.model.BackupSchedule;
-import java.io.BufferedReader;
-import io.revmirror.cli.CommandRun;
-import io.revmirror.client.history.ContinuousBackup;
-import java.time.Duration;
-import io.revmirror.server.embedded.EmbeddedCluster;
-import java.util.HashMap;
-import java.io.IOException;
-import io.revmirror.cli.cluster.JavaProcess;
-import io.revmirror.cli.command.Json;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import io.revmirror.cli.Main;
-import java.util.Map;
-import java.nio.file.Path;
-import java.util.Random;
-import io.revmirror.client.StoreClient;
-import io.revmirror.client.Table;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.Timeout;
-import java.util.TreeMap;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
-import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.revmirror.cli.CommandRun;
+import io.revmirror.cli.Main;
+import io.revmirror.cli.cluster.JavaProcess;
+import io.revmirror.cli.command.Json;
+import io.revmirror.client.StoreClient;
+import io.revmirror.client.Table;
+import io.revmirror.client.history.ContinuousBackup;
+import io.revmirror.client.history.model.BackupSchedule;
+import io.revmirror.server.embedded.EmbeddedCluster;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Kills a {@code watch} process at random lines while transactions commit, and resumes it from the
@@ -53,7 +54,8 @@ class KilledConsumerTest {
     try (EmbeddedCluster cluster = EmbeddedCluster.start(directory.resolve("cluster"), 3);
         StoreClient client = StoreClient.builder().endpoints(cluster.getEndpoints()).connect();
         ContinuousBackup backup =
-            ContinuousBackup.start(cluster.getEndpoints(), null, null, backupDirectory, BackupSchedule.DEFAULT)) {
+            ContinuousBackup.start(
+                cluster.getEndpoints(), null, null, backupDirectory, BackupSchedule.DEFAULT)) {
       await().atMost(TIMEOUT).until(() -> backup.getSavedRevision() > 0);
       for (int run = 0; run <= KILL_COUNT; run++) {
         long revision = commitTransactions(client);
@@ -88,9 +90,14 @@ class KilledConsumerTest {
   private Process startConsumer(EmbeddedCluster cluster, Path backupDirectory) throws IOException {
     List<String> arguments =
         List.of(
-            "watch", "--json", "--previous", "--after=" + position, "--backup=" + backupDirectory,
+            "watch",
+            "--json",
+            "--previous",
+            "--after=" + position,
+            "--backup=" + backupDirectory,
             CommandRun.formatEndpointsOption(cluster.getEndpoints()));
-    return JavaProcess.createBuilder(List.of("-Xmx128m", "-XX:TieredStopAtLevel=1"), Main.class.getName(), arguments)
+    return JavaProcess.createBuilder(
+            List.of("-Xmx128m", "-XX:TieredStopAtLevel=1"), Main.class.getName(), arguments)
         .redirectError(ProcessBuilder.Redirect.INHERIT)
         .start();
   }
@@ -100,10 +107,19 @@ class KilledConsumerTest {
     long revision = 0;
     for (int count = 1 + random.nextInt(MAX_COMMIT_COUNT_PER_RUN); count > 0; count--) {
       Map<String, String> writes = new TreeMap<>();
-      random.ints(1 + random.nextInt(30), 0, 200).mapToObj(number -> "key" + number)
-          .forEach(key -> writes.put(key, model.containsKey(key) && random.nextBoolean() ? "" : "v" + random.nextInt()));
+      random
+          .ints(1 + random.nextInt(30), 0, 200)
+          .mapToObj(number -> "key" + number)
+          .forEach(
+              key ->
+                  writes.put(
+                      key,
+                      model.containsKey(key) && random.nextBoolean()
+                          ? ""
+                          : "v" + random.nextInt()));
       revision =
-          client.write(
+          client
+              .write(
                   transaction ->
                       writes.forEach(
                           (key, value) -> {
@@ -116,7 +132,8 @@ class KilledConsumerTest {
               .revision();
       for (Map.Entry<String, String> write : writes.entrySet()) {
         String key = write.getKey();
-        expectedChanges.add(formatChange(revision, key, model.getOrDefault(key, ""), write.getValue()));
+        expectedChanges.add(
+            formatChange(revision, key, model.getOrDefault(key, ""), write.getValue()));
         model.compute(key, (_, _) -> write.getValue().isEmpty() ? null : write.getValue());
       }
     }
@@ -129,7 +146,11 @@ class KilledConsumerTest {
       JsonNode change = Json.MAPPER.readTree(line);
       String key = change.required("key").asText();
       String text =
-          formatChange(change.get("revision").asLong(), key, change.at("/previous/value").asText(), change.path("value").asText());
+          formatChange(
+              change.get("revision").asLong(),
+              key,
+              change.at("/previous/value").asText(),
+              change.path("value").asText());
       assertThat(commit.put(key, text)).isNull();
       if (change.path("last_in_commit").asBoolean()) {
         consumedChanges.addAll(commit.values());
@@ -139,7 +160,8 @@ class KilledConsumerTest {
     }
   }
 
-  private static String formatChange(long revision, String key, String previousValue, String value) {
+  private static String formatChange(
+      long revision, String key, String previousValue, String value) {
     return revision + " " + key + ":" + previousValue + ">" + value;
   }
 }

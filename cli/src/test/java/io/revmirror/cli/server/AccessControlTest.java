@@ -1,7 +1,5 @@
 package io.revmirror.cli.server;
 
-import io.revmirror.client.FeedOptions;
-import io.revmirror.protocol.read.PreviousRowsRequest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -25,6 +23,7 @@ import io.revmirror.cli.monitoring.MonitoringServer;
 import io.revmirror.client.BulkWriter;
 import io.revmirror.client.ChangeListener;
 import io.revmirror.client.CommitEvent;
+import io.revmirror.client.FeedOptions;
 import io.revmirror.client.Mirror;
 import io.revmirror.client.MirrorState;
 import io.revmirror.client.RevmirrorException;
@@ -72,6 +71,7 @@ import io.revmirror.protocol.commit.Write;
 import io.revmirror.protocol.read.CountRequest;
 import io.revmirror.protocol.read.IndexedPointer;
 import io.revmirror.protocol.read.MultiGetRequest;
+import io.revmirror.protocol.read.PreviousRowsRequest;
 import io.revmirror.protocol.read.Probe;
 import io.revmirror.protocol.read.ScanRequest;
 import io.revmirror.protocol.rpc.RpcConnection;
@@ -172,7 +172,8 @@ class AccessControlTest {
       admin.createKeyspace("feed/");
       admin.waitForKeyspace("feed/", TIMEOUT);
       Table<String> table = Table.ofStrings("feed/");
-      FeedOptions options = FeedOptions.DEFAULT.withStartAfter(admin.put(table, "1", "old").revision());
+      FeedOptions options =
+          FeedOptions.DEFAULT.withStartAfter(admin.put(table, "1", "old").revision());
       admin.write(
           transaction -> {
             transaction.put(table, "1", "new");
@@ -180,7 +181,12 @@ class AccessControlTest {
           });
 
       assertDenied(() -> checker.subscribe(options.withKeyPrefix("feed/")).pollCommit(TIMEOUT));
-      assertThat(checker.subscribe(options.withKeyspaces("feed/")).pollCommit(TIMEOUT).orElseThrow().getChanges(Table.RAW))
+      assertThat(
+              checker
+                  .subscribe(options.withKeyspaces("feed/"))
+                  .pollCommit(TIMEOUT)
+                  .orElseThrow()
+                  .getChanges(Table.RAW))
           .map(change -> new String(change.getPreviousRow().orElseThrow().value(), UTF_8))
           .containsExactly("old");
       admin.dropKeyspace("feed/");

@@ -1,12 +1,12 @@
 package io.revmirror.client.metrics;
 
-import io.revmirror.client.ChangeFeed;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
-import io.micrometer.core.instrument.binder.MeterBinder;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.TimeGauge;
+import io.micrometer.core.instrument.binder.MeterBinder;
+import io.revmirror.client.ChangeFeed;
 import java.util.concurrent.TimeUnit;
 
 /** Publishes the statistics of a {@link ChangeFeed} as {@code revmirror.feed.*} meters. */
@@ -36,7 +36,8 @@ public final class FeedMetrics implements MeterBinder {
         .description("Time since the consumer was last known to have every commit")
         .tags(tags)
         .register(registry);
-    FunctionCounter.builder(PREFIX + "commits", feed, source -> source.getStatistics().commitCount())
+    FunctionCounter.builder(
+            PREFIX + "commits", feed, source -> source.getStatistics().commitCount())
         .description("Commits returned to the consumer")
         .tags(tags)
         .register(registry);

@@ -36,7 +36,6 @@ import io.revmirror.server.validation.CommitDraft;
 import io.revmirror.server.validation.CommitException;
 import io.revmirror.server.validation.CostLimitException;
 import io.revmirror.server.validation.CostMeter;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;

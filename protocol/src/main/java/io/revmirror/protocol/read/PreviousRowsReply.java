@@ -1,12 +1,11 @@
 package io.revmirror.protocol.read;
 
-import org.jspecify.annotations.Nullable;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
-import java.util.List;
-import io.revmirror.protocol.Message;
-import java.util.Optional;
 import io.revmirror.engine.model.StoredRow;
+import io.revmirror.protocol.Message;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers a {@link PreviousRowsRequest} on a view of {@code revision}.

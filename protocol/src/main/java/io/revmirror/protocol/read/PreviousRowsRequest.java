@@ -6,7 +6,8 @@ import java.util.List;
 
 /**
  * Reads the rows that commits have replaced, from the node's row history. The reply is {@link
- * PreviousRowsReply}, or a failure with {@code COMPACTED} if the first change precedes that history.
+ * PreviousRowsReply}, or a failure with {@code COMPACTED} if the first change precedes that
+ * history.
  *
  * @param changes in revision order
  */

@@ -1,8 +1,5 @@
 package io.revmirror.protocol.wire;
 
-import io.revmirror.protocol.read.PreviousRowsReply;
-import io.revmirror.protocol.read.PreviousRowsRequest;
-import io.revmirror.protocol.read.RowHistoryHold;
 import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
@@ -73,8 +70,11 @@ import io.revmirror.protocol.read.MultiGetReply;
 import io.revmirror.protocol.read.MultiGetRequest;
 import io.revmirror.protocol.read.PrefixCatalogReply;
 import io.revmirror.protocol.read.PrefixCatalogRequest;
+import io.revmirror.protocol.read.PreviousRowsReply;
+import io.revmirror.protocol.read.PreviousRowsRequest;
 import io.revmirror.protocol.read.Probe;
 import io.revmirror.protocol.read.ProbeReply;
+import io.revmirror.protocol.read.RowHistoryHold;
 import io.revmirror.protocol.read.ScanReply;
 import io.revmirror.protocol.read.ScanRequest;
 import io.revmirror.protocol.snapshot.AttachmentRequest;

@@ -1,17 +1,17 @@
 package io.revmirror.server.consensus;
 
-import java.util.OptionalLong;
 import static java.util.concurrent.TimeUnit.HOURS;
-import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 
 import io.revmirror.engine.Engine;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.OptionalLong;
 
 /**
- * Keeps the row versions of recent revisions readable, for the etcd API and change feeds. The engine
- * drops the oldest earlier if they exceed its memory bound.
+ * Keeps the row versions of recent revisions readable, for the etcd API and change feeds. The
+ * engine drops the oldest earlier if they exceed its memory bound.
  */
 public final class RowHistory {
   private static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);

@@ -1,6 +1,5 @@
 package io.revmirror.server.service;
 
-import io.revmirror.protocol.read.RowHistoryHold;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.KeyRange;
@@ -27,6 +26,7 @@ import io.revmirror.protocol.read.CloseView;
 import io.revmirror.protocol.read.DelayProbe;
 import io.revmirror.protocol.read.KeyspacesRequest;
 import io.revmirror.protocol.read.Probe;
+import io.revmirror.protocol.read.RowHistoryHold;
 import io.revmirror.protocol.read.ViewRequest;
 import io.revmirror.protocol.security.Identity;
 import io.revmirror.protocol.security.Role;

@@ -1,6 +1,5 @@
 package io.revmirror.server.service;
 
-import io.revmirror.protocol.read.RowHistoryHold;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.ViewExpiredException;
 import io.revmirror.engine.batch.ChangeBatch;
@@ -31,6 +30,7 @@ import io.revmirror.protocol.read.DelayProbe;
 import io.revmirror.protocol.read.KeyspacesRequest;
 import io.revmirror.protocol.read.Probe;
 import io.revmirror.protocol.read.ProbeReply;
+import io.revmirror.protocol.read.RowHistoryHold;
 import io.revmirror.protocol.read.ViewRequest;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.security.Role;

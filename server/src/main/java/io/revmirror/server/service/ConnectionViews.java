@@ -7,7 +7,6 @@ import io.revmirror.engine.disk.DiskTasks;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
-import io.revmirror.protocol.read.ScanRequest;
 import io.revmirror.protocol.read.ViewRequest;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.server.consensus.FailureReplies;

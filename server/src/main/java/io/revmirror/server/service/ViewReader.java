@@ -1,8 +1,5 @@
 package io.revmirror.server.service;
 
-import java.util.Optional;
-import io.revmirror.protocol.read.PreviousRowsReply;
-import io.revmirror.protocol.read.PreviousRowsRequest;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.IndexDefinition;
@@ -23,6 +20,8 @@ import io.revmirror.protocol.read.MultiGetReply;
 import io.revmirror.protocol.read.MultiGetRequest;
 import io.revmirror.protocol.read.PrefixCatalogReply;
 import io.revmirror.protocol.read.PrefixCatalogRequest;
+import io.revmirror.protocol.read.PreviousRowsReply;
+import io.revmirror.protocol.read.PreviousRowsRequest;
 import io.revmirror.protocol.read.ScanReply;
 import io.revmirror.protocol.read.ScanRequest;
 import io.revmirror.protocol.read.ScannedRow;
@@ -66,7 +65,8 @@ final class ViewReader {
     if (request instanceof PreviousRowsRequest previous) {
       return previous.changes().size() > MAX_SHORT_SCAN_ROW_COUNT;
     }
-    return request instanceof ScanRequest scan && scan.limit() > MAX_SHORT_SCAN_ROW_COUNT
+    return request instanceof ScanRequest scan
+        && scan.limit() > MAX_SHORT_SCAN_ROW_COUNT
         && countRange(view, scan.space(), scan.range()) > MAX_SHORT_SCAN_ROW_COUNT;
   }
 
@@ -123,7 +123,8 @@ final class ViewReader {
     return new MultiGetReply(view.getRevision(), keyCount, rows);
   }
 
-  private static Message readPreviousRows(EngineView view, List<PreviousRowsRequest.Change> changes) {
+  private static Message readPreviousRows(
+      EngineView view, List<PreviousRowsRequest.Change> changes) {
     List<PreviousRowsReply.Entry> rows = new ArrayList<>();
     int sizeBytes = 0;
     while (rows.size() < changes.size() && sizeBytes < MAX_PAGE_BYTES) {

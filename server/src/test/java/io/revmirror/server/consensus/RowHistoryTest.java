@@ -1,15 +1,16 @@
 package io.revmirror.server.consensus;
 
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
-import io.revmirror.engine.batch.ChangeBatchBuilder;
-import java.time.Duration;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;
-import io.revmirror.engine.store.OffHeapEngine;
-import org.junit.jupiter.api.Test;
+import io.revmirror.engine.batch.ChangeBatchBuilder;
 import io.revmirror.engine.model.TransactionId;
-import static org.assertj.core.api.Assertions.assertThat;
+import io.revmirror.engine.store.OffHeapEngine;
+import java.time.Duration;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 class RowHistoryTest {
   private static final int COMMIT_COUNT = 1500;
@@ -23,7 +24,10 @@ class RowHistoryTest {
     history.startHistory(engine);
     ChangeBatchBuilder batch = new ChangeBatchBuilder(1, 0);
     for (int version = 1; version <= COMMIT_COUNT; version++) {
-      batch.beginCommit(TransactionId.NONE).putRow(new byte[1], new byte[1], 2, version).endCommit();
+      batch
+          .beginCommit(TransactionId.NONE)
+          .putRow(new byte[1], new byte[1], 2, version)
+          .endCommit();
     }
     engine.apply(batch.build());
     engine.publish();

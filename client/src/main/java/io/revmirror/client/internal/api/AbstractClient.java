@@ -1,13 +1,13 @@
 package io.revmirror.client.internal.api;
 
-import io.revmirror.client.ChangeFeed;
-import io.revmirror.client.FeedOptions;
 import io.revmirror.client.BulkWriter;
+import io.revmirror.client.ChangeFeed;
 import io.revmirror.client.Client;
 import io.revmirror.client.CommitOutcome;
 import io.revmirror.client.CommitResult;
 import io.revmirror.client.CommitStatistics;
 import io.revmirror.client.DeletionResult;
+import io.revmirror.client.FeedOptions;
 import io.revmirror.client.Keyspace;
 import io.revmirror.client.ReadResult;
 import io.revmirror.client.RowGuards;

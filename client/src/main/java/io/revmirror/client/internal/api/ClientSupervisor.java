@@ -1,23 +1,23 @@
 package io.revmirror.client.internal.api;
 
-import io.revmirror.client.ChangeFeed;
-import java.util.concurrent.ConcurrentHashMap;
-import io.revmirror.client.internal.Failures;
-import io.revmirror.client.FeedOptions;
-import io.revmirror.client.internal.feed.FeedReader;
-import io.revmirror.engine.model.Scope;
-import java.util.Set;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.revmirror.client.ChangeFeed;
+import io.revmirror.client.FeedOptions;
 import io.revmirror.client.MirrorState;
 import io.revmirror.client.internal.ClientContext;
+import io.revmirror.client.internal.Failures;
+import io.revmirror.client.internal.feed.FeedReader;
 import io.revmirror.client.internal.sync.MirrorSync;
 import io.revmirror.client.internal.sync.RetainedState;
 import io.revmirror.client.internal.warmup.LibraryWarmUp;
 import io.revmirror.client.internal.warmup.LibraryWarmUp.Goal;
+import io.revmirror.engine.model.Scope;
 import io.revmirror.protocol.runtime.PeriodicThread;
 import java.lang.ref.Reference;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -89,7 +89,8 @@ final class ClientSupervisor {
   ChangeFeed openFeed(FeedOptions options, Scope defaultScope) {
     if (!isClosed) {
       FeedReader reader = new FeedReader(contextFactory, options, defaultScope);
-      ChangeFeed feed = new DefaultChangeFeed(reader, options.includesPreviousRows(), feeds::remove);
+      ChangeFeed feed =
+          new DefaultChangeFeed(reader, options.includesPreviousRows(), feeds::remove);
       feeds.add(feed);
       if (!isClosed) {
         return feed;

@@ -1,29 +1,29 @@
 package io.revmirror.client.internal.api;
 
 import io.revmirror.client.ChangeFeed;
-import io.revmirror.engine.model.CommitOrigin;
-import java.util.function.Consumer;
-import java.time.Duration;
-import io.revmirror.protocol.ErrorCode;
-import io.revmirror.client.internal.Failures;
 import io.revmirror.client.FeedChange;
 import io.revmirror.client.FeedCommit;
 import io.revmirror.client.FeedPosition;
-import io.revmirror.client.internal.feed.FeedReader;
 import io.revmirror.client.FeedStatistics;
-import io.revmirror.engine.model.IndexCatalog;
-import io.revmirror.engine.model.Keys;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
+import io.revmirror.client.Row;
+import io.revmirror.client.Table;
+import io.revmirror.client.internal.Failures;
+import io.revmirror.client.internal.feed.FeedReader;
 import io.revmirror.client.internal.feed.RawChange;
 import io.revmirror.client.internal.feed.RawCommit;
-import io.revmirror.client.Row;
 import io.revmirror.client.internal.read.RowSource;
-import io.revmirror.engine.model.StoredRow;
-import io.revmirror.client.Table;
 import io.revmirror.client.internal.support.Timeouts;
+import io.revmirror.engine.model.CommitOrigin;
+import io.revmirror.engine.model.IndexCatalog;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.model.StoredRow;
 import io.revmirror.engine.model.TransactionId;
+import io.revmirror.protocol.ErrorCode;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The implementation of {@link ChangeFeed}, which decodes the rows of a {@link FeedReader}. */
 final class DefaultChangeFeed implements ChangeFeed {
@@ -31,7 +31,8 @@ final class DefaultChangeFeed implements ChangeFeed {
   private final boolean includesPreviousRows;
   private final Consumer<ChangeFeed> closeListener;
 
-  DefaultChangeFeed(FeedReader reader, boolean includesPreviousRows, Consumer<ChangeFeed> closeListener) {
+  DefaultChangeFeed(
+      FeedReader reader, boolean includesPreviousRows, Consumer<ChangeFeed> closeListener) {
     this.reader = reader;
     this.includesPreviousRows = includesPreviousRows;
     this.closeListener = closeListener;

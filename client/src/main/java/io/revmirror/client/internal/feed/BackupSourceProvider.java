@@ -1,9 +1,9 @@
 package io.revmirror.client.internal.feed;
 
 import io.revmirror.client.FeedPosition;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
 import io.revmirror.client.internal.sync.StreamPosition;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** The service through which a feed reads a continuous backup. The tools implement it. */
 public interface BackupSourceProvider {

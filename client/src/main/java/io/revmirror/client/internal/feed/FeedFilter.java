@@ -1,16 +1,16 @@
 package io.revmirror.client.internal.feed;
 
-import java.util.ArrayList;
-import io.revmirror.engine.batch.ChangeCursor;
-import io.revmirror.protocol.cluster.ClusterHistory;
-import io.revmirror.protocol.ErrorCode;
-import io.revmirror.client.internal.Failures;
 import io.revmirror.client.FeedOptions;
+import io.revmirror.client.internal.Failures;
+import io.revmirror.engine.batch.ChangeCursor;
 import io.revmirror.engine.model.Keys;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.revmirror.engine.model.Scope;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.cluster.ClusterHistory;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Selects the keys of a feed: those in {@code scope} that start with {@code keyPrefix}. */
 public record FeedFilter(Scope scope, byte[] keyPrefix) {
@@ -46,7 +46,8 @@ public record FeedFilter(Scope scope, byte[] keyPrefix) {
    *
    * @param history covers that commit
    */
-  public @Nullable RawCommit readCommit(ChangeCursor cursor, UUID clusterId, ClusterHistory history) {
+  public @Nullable RawCommit readCommit(
+      ChangeCursor cursor, UUID clusterId, ClusterHistory history) {
     List<RawChange> changes = new ArrayList<>();
     while (cursor.nextChange()) {
       if (matchesChange(cursor)) {

@@ -1,18 +1,19 @@
 package io.revmirror.client.internal.feed;
 
-import io.revmirror.client.internal.sync.ChangeStream;
-import io.revmirror.protocol.cluster.ClusterHistory;
-import io.revmirror.protocol.ErrorCode;
-import io.revmirror.client.internal.Failures;
 import io.revmirror.client.FeedOptions;
 import io.revmirror.client.FeedPosition;
-import org.jspecify.annotations.Nullable;
+import io.revmirror.client.internal.Failures;
+import io.revmirror.client.internal.sync.ChangeStream;
 import io.revmirror.client.internal.sync.StreamPosition;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.cluster.ClusterHistory;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Creates and verifies {@link FeedPosition}s (P12). One leader never gives a revision to two commits,
- * so a revision and the random id of its epoch identify a commit, and with it all earlier ones.
+ * Creates and verifies {@link FeedPosition}s (P12). One leader never gives a revision to two
+ * commits, so a revision and the random id of its epoch identify a commit, and with it all earlier
+ * ones.
  */
 public final class FeedPositions {
   private static final long NO_EPOCH_ID = 0;
@@ -29,7 +30,9 @@ public final class FeedPositions {
     return new FeedPosition(revision, NO_EPOCH_ID, clusterId);
   }
 
-  /** Returns the start of {@code options}, or throws if it is not in the history of {@code current}. */
+  /**
+   * Returns the start of {@code options}, or throws if it is not in the history of {@code current}.
+   */
   static FeedPosition resolveStart(FeedOptions options, StreamPosition current) {
     long revision = options.getStartRevision().orElse(current.revision());
     FeedPosition start = createPosition(current.clusterId(), current.history(), revision);

@@ -1,27 +1,28 @@
 package io.revmirror.client.internal.feed;
 
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.concurrent.atomic.AtomicLong;
-import io.revmirror.client.internal.sync.ChangeStream;
-import io.revmirror.client.internal.ClientContext;
-import java.time.Duration;
-import io.revmirror.protocol.ErrorCode;
-import io.revmirror.client.internal.Failures;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.revmirror.client.FeedOptions;
 import io.revmirror.client.FeedPosition;
 import io.revmirror.client.FeedStatistics;
-import java.nio.file.Files;
+import io.revmirror.client.RevmirrorException;
+import io.revmirror.client.internal.ClientContext;
+import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.Futures;
+import io.revmirror.client.internal.support.Services;
+import io.revmirror.client.internal.sync.ChangeStream;
+import io.revmirror.client.internal.sync.StreamPosition;
+import io.revmirror.engine.model.Scope;
+import io.revmirror.protocol.ErrorCode;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import io.revmirror.client.RevmirrorException;
-import io.revmirror.engine.model.Scope;
-import io.revmirror.client.internal.support.Services;
-import io.revmirror.client.internal.sync.StreamPosition;
-import java.util.function.Supplier;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
  * A change feed of raw rows. Its only state is its position: after any failure it drops its {@link
@@ -53,7 +54,8 @@ public final class FeedReader implements AutoCloseable {
   private volatile long confirmedNanos;
 
   /** Connects, and waits until the start is verified. It owns the context that it creates. */
-  public FeedReader(Supplier<ClientContext> contextFactory, FeedOptions options, Scope defaultScope) {
+  public FeedReader(
+      Supplier<ClientContext> contextFactory, FeedOptions options, Scope defaultScope) {
     this.options = options;
     filter = FeedFilter.fromOptions(options, defaultScope);
     backupProvider = options.getBackupDirectory().map(FeedReader::loadBackupProvider).orElse(null);
@@ -65,7 +67,8 @@ public final class FeedReader implements AutoCloseable {
       if (options.includesPreviousRows()) {
         stream.holdRowHistory();
       }
-      position = FeedPositions.resolveStart(options, Futures.joinFuture(stream.readCurrentPosition()));
+      position =
+          FeedPositions.resolveStart(options, Futures.joinFuture(stream.readCurrentPosition()));
     } catch (RuntimeException e) {
       stream.close();
       throw e;
@@ -134,7 +137,9 @@ public final class FeedReader implements AutoCloseable {
       commit = current.pollCommit(deadlineNanos - checkNanos < 0 ? deadlineNanos : checkNanos);
     } catch (RuntimeException | Error e) {
       closeSource();
-      if (isLive && e instanceof RevmirrorException refusal && refusal.getCode() == ErrorCode.COMPACTED) {
+      if (isLive
+          && e instanceof RevmirrorException refusal
+          && refusal.getCode() == ErrorCode.COMPACTED) {
         source = openBackupSource(refusal);
         return null;
       }
@@ -179,12 +184,17 @@ public final class FeedReader implements AutoCloseable {
       throw refusal;
     }
     Path directory = options.getBackupDirectory().orElseThrow();
-    LOGGER.info("Reading the commits after revision {} from {}: {}", position.revision(), directory, refusal.getMessage());
+    LOGGER.info(
+        "Reading the commits after revision {} from {}: {}",
+        position.revision(),
+        directory,
+        refusal.getMessage());
     long deadlineNanos = context.getNanoTime() + BACKUP_WAIT_NANOS;
     do {
       StreamPosition current = Futures.joinFuture(stream.readCurrentPosition());
       CommitSource opened =
-          backupProvider.openSource(directory, position, current, filter, options.includesPreviousRows());
+          backupProvider.openSource(
+              directory, position, current, filter, options.includesPreviousRows());
       if (opened != null) {
         return opened;
       }

@@ -1,38 +1,39 @@
 package io.revmirror.client.internal.feed;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.concurrent.BlockingQueue;
-import io.revmirror.engine.batch.ChangeBatch;
-import io.revmirror.engine.batch.ChangeCursor;
-import io.revmirror.client.internal.sync.ChangeStream;
-import io.revmirror.protocol.cluster.ClusterHistory;
-import java.util.concurrent.CompletableFuture;
-import java.util.Deque;
-import java.util.concurrent.ExecutionException;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.revmirror.client.FeedPosition;
 import io.revmirror.client.internal.Futures;
-import java.util.concurrent.LinkedBlockingQueue;
+import io.revmirror.client.internal.sync.ChangeStream;
+import io.revmirror.client.internal.sync.StreamFeed;
+import io.revmirror.client.internal.sync.StreamListener;
+import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.batch.ChangeCursor;
+import io.revmirror.engine.model.StoredRow;
+import io.revmirror.protocol.cluster.ClusterHistory;
+import io.revmirror.protocol.read.PreviousRowsReply;
+import io.revmirror.protocol.read.PreviousRowsRequest;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeoutException;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import io.revmirror.protocol.read.PreviousRowsReply;
-import io.revmirror.protocol.read.PreviousRowsRequest;
-import io.revmirror.engine.model.StoredRow;
-import io.revmirror.client.internal.sync.StreamFeed;
-import io.revmirror.client.internal.sync.StreamListener;
-import java.util.concurrent.TimeoutException;
-import java.util.UUID;
-import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 /**
  * The commits that the nodes stream. The polling thread runs the stream's events itself, so a
  * consumer that does not poll fills the {@link StreamFeed}, which then stops reading its socket.
  *
- * <p>The log has no previous rows. They are read from a node's row history a page at a time, and the
- * next page is requested while the consumer works on the present one.
+ * <p>The log has no previous rows. They are read from a node's row history a page at a time, and
+ * the next page is requested while the consumer works on the present one.
  */
 final class LiveSource implements CommitSource, StreamListener {
   /** Enough changes for a full page, in addition to the batches that the stream has queued. */
@@ -66,7 +67,9 @@ final class LiveSource implements CommitSource, StreamListener {
   private int queuedChangeCount;
   private long queuedBytes;
 
-  /** {@code confirmationListener} gets each time at which no later commit than the returned existed. */
+  /**
+   * {@code confirmationListener} gets each time at which no later commit than the returned existed.
+   */
   LiveSource(
       ChangeStream stream,
       FeedPosition start,
@@ -197,7 +200,8 @@ final class LiveSource implements CommitSource, StreamListener {
     for (RawChange change : incompleteChanges) {
       changes.add(new PreviousRowsRequest.Change(change.getRevision(), change.getKey()));
       keyBytes += change.getKey().length;
-      if (changes.size() == PreviousRowsRequest.MAX_CHANGE_COUNT || keyBytes >= MAX_REQUEST_KEY_BYTES) {
+      if (changes.size() == PreviousRowsRequest.MAX_CHANGE_COUNT
+          || keyBytes >= MAX_REQUEST_KEY_BYTES) {
         break;
       }
     }

@@ -2,8 +2,8 @@ package io.revmirror.client.internal.feed;
 
 import io.revmirror.engine.batch.ChangeCursor;
 import io.revmirror.engine.batch.ChangeType;
-import org.jspecify.annotations.Nullable;
 import io.revmirror.engine.model.StoredRow;
+import org.jspecify.annotations.Nullable;
 
 /** The change of one row. Its source sets the previous row before it returns the commit. */
 public final class RawChange {

@@ -1,10 +1,10 @@
 package io.revmirror.client.internal.feed;
 
-import io.revmirror.engine.model.CommitOrigin;
 import io.revmirror.client.FeedPosition;
+import io.revmirror.engine.model.CommitOrigin;
+import io.revmirror.engine.model.TransactionId;
 import java.util.List;
 import java.util.Optional;
-import io.revmirror.engine.model.TransactionId;
 
 /** A commit with its subscribed row changes, of which it has at least one. */
 public record RawCommit(

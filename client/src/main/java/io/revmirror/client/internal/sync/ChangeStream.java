@@ -1,12 +1,5 @@
 package io.revmirror.client.internal.sync;
 
-import io.revmirror.protocol.read.CloseView;
-import java.util.concurrent.Executor;
-import java.util.HashSet;
-import io.revmirror.protocol.read.PreviousRowsReply;
-import io.revmirror.protocol.read.PreviousRowsRequest;
-import io.revmirror.protocol.read.RowHistoryHold;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -22,16 +15,21 @@ import io.revmirror.engine.model.Scope;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.cluster.ClusterSelector;
+import io.revmirror.protocol.read.CloseView;
 import io.revmirror.protocol.read.DelayProbe;
+import io.revmirror.protocol.read.PreviousRowsReply;
+import io.revmirror.protocol.read.PreviousRowsRequest;
+import io.revmirror.protocol.read.RowHistoryHold;
 import io.revmirror.protocol.read.SkippedRange;
 import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.WorkerPool;
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongPredicate;
+import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -173,7 +171,10 @@ public final class ChangeStream implements AutoCloseable {
    */
   public StreamFeed follow(long afterRevision, OptionalLong historyHash, StreamListener listener) {
     return openFeed(
-        new StreamFeed(listenerPool, listener), afterRevision, historyHash, afterRevision <= savedRevision);
+        new StreamFeed(listenerPool, listener),
+        afterRevision,
+        historyHash,
+        afterRevision <= savedRevision);
   }
 
   /**
@@ -182,7 +183,10 @@ public final class ChangeStream implements AutoCloseable {
    */
   public StreamFeed followVerified(long afterRevision, StreamListener listener, Executor executor) {
     return openFeed(
-        new StreamFeed(executor, listener), afterRevision, OptionalLong.empty(), /* isKept= */ true);
+        new StreamFeed(executor, listener),
+        afterRevision,
+        OptionalLong.empty(),
+        /* isKept= */ true);
   }
 
   /**
@@ -262,7 +266,9 @@ public final class ChangeStream implements AutoCloseable {
         reply.thenApply(
             probe ->
                 new StreamPosition(
-                    requireNonNull(cluster.getClusterId()), cluster.getHistory(), probe.revision())),
+                    requireNonNull(cluster.getClusterId()),
+                    cluster.getHistory(),
+                    probe.revision())),
         result);
     reads.startRead(
         new QuorumReads.Operation<>(
@@ -277,7 +283,10 @@ public final class ChangeStream implements AutoCloseable {
     long viewId = ++lastViewId;
     return connection
         .callWithIdleTimeout(
-            new PreviousRowsRequest(viewId, changes), PreviousRowsReply.class, CALL_TIMEOUT_NANOS, MAX_OUTAGE_NANOS)
+            new PreviousRowsRequest(viewId, changes),
+            PreviousRowsReply.class,
+            CALL_TIMEOUT_NANOS,
+            MAX_OUTAGE_NANOS)
         .whenComplete((_, _) -> connection.push(new CloseView(viewId)));
   }
 

@@ -1,24 +1,25 @@
 package io.revmirror.client.internal.sync;
 
-import java.util.ArrayList;
-import io.revmirror.client.internal.ClientContext;
-import io.revmirror.client.internal.cluster.ClusterConnections;
-import java.util.concurrent.CompletableFuture;
-import io.revmirror.protocol.ErrorCode;
-import io.revmirror.client.internal.Failures;
-import java.util.function.Function;
-import io.revmirror.client.internal.Futures;
-import java.util.HashSet;
-import java.util.List;
-import java.util.function.LongPredicate;
-import io.revmirror.client.internal.cluster.NodeLink;
-import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+
 import io.revmirror.client.RevmirrorException;
+import io.revmirror.client.internal.ClientContext;
+import io.revmirror.client.internal.Failures;
+import io.revmirror.client.internal.Futures;
+import io.revmirror.client.internal.cluster.ClusterConnections;
+import io.revmirror.client.internal.cluster.NodeLink;
+import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.rpc.RpcException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
-import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The linearizable reads of a {@link ChangeStream}. Each asks one node after the other. It counts
@@ -114,7 +115,8 @@ final class QuorumReads {
             isInFlight = false;
             if (error != null) {
               handleFailure(link, RpcException.from(error));
-            } else if (readCheck.test(operation.revisionGetter().applyAsLong(requireNonNull(reply)))) {
+            } else if (readCheck.test(
+                operation.revisionGetter().applyAsLong(requireNonNull(reply)))) {
               result.complete(reply);
             } else {
               failureCount++;

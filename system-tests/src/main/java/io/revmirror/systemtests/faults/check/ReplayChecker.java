@@ -1,6 +1,5 @@
 package io.revmirror.systemtests.faults.check;
 
-import java.util.function.ToLongFunction;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.systemtests.faults.history.Checksums;
@@ -22,6 +21,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -41,7 +41,8 @@ final class ReplayChecker {
   private final ReferenceStore store;
 
   /** For the keyspaces of each listener, the checksums of the commits that change them. */
-  private final Map<List<String>, NavigableMap<Long, CommitChecksums>> commitChecksums = new HashMap<>();
+  private final Map<List<String>, NavigableMap<Long, CommitChecksums>> commitChecksums =
+      new HashMap<>();
 
   /** The rows before the commit that is being recorded. */
   private final Map<String, RowState> previousRows = new HashMap<>();
@@ -149,14 +150,18 @@ final class ReplayChecker {
               changes.stream().filter(row -> containsKey(keyspaces, row.key())).toList();
           if (!visibleChanges.isEmpty()) {
             List<RowState> replacedRows =
-                visibleChanges.stream().flatMap(row -> Stream.ofNullable(previousRows.get(row.key()))).toList();
+                visibleChanges.stream()
+                    .flatMap(row -> Stream.ofNullable(previousRows.get(row.key())))
+                    .toList();
             checksums.put(
                 revision,
                 new CommitChecksums(
-                    Checksums.hashCommit(visibleChanges), Checksums.hashCommit(visibleChanges, replacedRows)));
+                    Checksums.hashCommit(visibleChanges),
+                    Checksums.hashCommit(visibleChanges, replacedRows)));
           }
         });
-    changes.forEach(row -> previousRows.compute(row.key(), (_, _) -> row.version() > 0 ? row : null));
+    changes.forEach(
+        row -> previousRows.compute(row.key(), (_, _) -> row.version() > 0 ? row : null));
   }
 
   private static boolean containsKey(List<String> keyspaces, String key) {
@@ -291,7 +296,11 @@ final class ReplayChecker {
 
   private void checkNotifications(Event.Notifications received) {
     long expected =
-        chainChecksums(received.process(), received.afterRevision(), received.lastRevision(), CommitChecksums::ofChanges);
+        chainChecksums(
+            received.process(),
+            received.afterRevision(),
+            received.lastRevision(),
+            CommitChecksums::ofChanges);
     verdict.recordCheck(
         Promise.COMPLETE_NOTIFICATIONS,
         expected == received.checksum(),
@@ -301,7 +310,11 @@ final class ReplayChecker {
 
   private void checkFeedCommits(Event.FeedCommits received) {
     long expected =
-        chainChecksums(received.process(), received.afterRevision(), received.lastRevision(), CommitChecksums::withPreviousRows);
+        chainChecksums(
+            received.process(),
+            received.afterRevision(),
+            received.lastRevision(),
+            CommitChecksums::withPreviousRows);
     verdict.addStatistic("checked ranges of change feeds", 1);
     verdict.recordCheck(
         Promise.COMPLETE_NOTIFICATIONS,
@@ -311,7 +324,10 @@ final class ReplayChecker {
   }
 
   private long chainChecksums(
-      String process, long afterRevision, long lastRevision, ToLongFunction<CommitChecksums> getter) {
+      String process,
+      long afterRevision,
+      long lastRevision,
+      ToLongFunction<CommitChecksums> getter) {
     long chain = 0;
     if (afterRevision < lastRevision) {
       for (CommitChecksums checksums :

@@ -1,27 +1,27 @@
 package io.revmirror.systemtests.faults.worker;
 
-import java.util.ArrayList;
 import io.revmirror.client.ChangeFeed;
-import io.revmirror.systemtests.faults.history.Checksums;
 import io.revmirror.client.Client;
-import java.time.Duration;
-import io.revmirror.protocol.ErrorCode;
-import io.revmirror.systemtests.faults.history.Event;
 import io.revmirror.client.FeedChange;
 import io.revmirror.client.FeedCommit;
 import io.revmirror.client.FeedOptions;
 import io.revmirror.client.FeedPosition;
-import java.nio.file.Files;
-import io.revmirror.systemtests.faults.history.HistoryFile;
-import java.io.IOException;
-import java.util.List;
-import java.util.Optional;
-import java.nio.file.Path;
 import io.revmirror.client.RejectedException;
-import io.revmirror.systemtests.faults.history.RowState;
-import java.nio.file.StandardCopyOption;
 import io.revmirror.client.Table;
 import io.revmirror.client.UnavailableException;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.systemtests.faults.history.Checksums;
+import io.revmirror.systemtests.faults.history.Event;
+import io.revmirror.systemtests.faults.history.HistoryFile;
+import io.revmirror.systemtests.faults.history.RowState;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 
 /**
  * Consumes a change feed, and records a checksum of its commits. It stores its position in a file,
@@ -38,7 +38,12 @@ final class FeedRecorder implements Runnable {
   private final HistoryFile history;
 
   /** {@code keyspaces} are relative to the table. */
-  FeedRecorder(Client client, Schema schema, List<String> keyspaces, Path positionFile, HistoryFile history) {
+  FeedRecorder(
+      Client client,
+      Schema schema,
+      List<String> keyspaces,
+      Path positionFile,
+      HistoryFile history) {
     this.client = client;
     this.schema = schema;
     this.keyspaces = keyspaces;
@@ -63,7 +68,10 @@ final class FeedRecorder implements Runnable {
   private void consumeFeed() throws IOException, InterruptedException {
     FeedOptions options =
         FeedOptions.DEFAULT.withKeyspaces(
-            keyspaces.stream().filter(name -> !name.isEmpty()).map(schema::getKeyspacePrefix).toArray(String[]::new));
+            keyspaces.stream()
+                .filter(name -> !name.isEmpty())
+                .map(schema::getKeyspacePrefix)
+                .toArray(String[]::new));
     if (Files.exists(positionFile)) {
       options = options.withStartAfter(FeedPosition.parse(Files.readString(positionFile)));
     }
@@ -84,7 +92,8 @@ final class FeedRecorder implements Runnable {
   }
 
   /** Returns the revision of the stored position. */
-  private long recordCommits(ChangeFeed feed, long afterRevision) throws IOException, InterruptedException {
+  private long recordCommits(ChangeFeed feed, long afterRevision)
+      throws IOException, InterruptedException {
     long checksum = 0;
     for (int count = 0; count < COMMITS_PER_EVENT; count++) {
       Optional<FeedCommit> commit = feed.pollCommit(POLL_TIMEOUT);
@@ -96,10 +105,14 @@ final class FeedRecorder implements Runnable {
     FeedPosition position = feed.getPosition();
     if (position.revision() != afterRevision) {
       history.appendEvent(
-          new Event.FeedCommits(history.getProcess(), afterRevision, position.revision(), checksum));
+          new Event.FeedCommits(
+              history.getProcess(), afterRevision, position.revision(), checksum));
     }
     Path temporaryFile = positionFile.resolveSibling(positionFile.getFileName() + ".new");
-    Files.move(Files.writeString(temporaryFile, position.toString()), positionFile, StandardCopyOption.ATOMIC_MOVE);
+    Files.move(
+        Files.writeString(temporaryFile, position.toString()),
+        positionFile,
+        StandardCopyOption.ATOMIC_MOVE);
     return position.revision();
   }
 
@@ -107,12 +120,15 @@ final class FeedRecorder implements Runnable {
     List<RowState> changes = new ArrayList<>();
     List<RowState> previousRows = new ArrayList<>();
     for (String keyspace : keyspaces) {
-      for (FeedChange<String> change : commit.getChanges(Table.ofStrings(schema.getKeyspacePrefix(keyspace)))) {
+      for (FeedChange<String> change :
+          commit.getChanges(Table.ofStrings(schema.getKeyspacePrefix(keyspace)))) {
         String key = keyspace + change.getKey();
         changes.add(Schema.toChangedRow(key, change.getRow(), commit.getRevision()));
         change.getPreviousRow().ifPresent(row -> previousRows.add(Schema.toRowState(key, row)));
       }
     }
-    return changes.isEmpty() ? checksum : Checksums.chainValue(checksum, Checksums.hashCommit(changes, previousRows));
+    return changes.isEmpty()
+        ? checksum
+        : Checksums.chainValue(checksum, Checksums.hashCommit(changes, previousRows));
   }
 }

@@ -1,11 +1,10 @@
 package io.revmirror.systemtests.faults.worker;
 
-import org.jspecify.annotations.Nullable;
-import io.revmirror.client.RevisionFloor;
 import io.revmirror.client.Client;
 import io.revmirror.client.ClientBuilder;
 import io.revmirror.client.Mirror;
 import io.revmirror.client.MirrorBuilder;
+import io.revmirror.client.RevisionFloor;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.internal.api.DefaultClientProvider;
 import io.revmirror.protocol.runtime.Environment;
@@ -18,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The load of a mirror or a direct writer that uses the Java API. */
 final class JavaWorkload implements Workload {
@@ -51,9 +51,14 @@ final class JavaWorkload implements Workload {
     }
     // A feed raises the minimum revision of its process, which could hide a mirror's stale read.
     if (!(client instanceof Mirror) || config.name().endsWith("-1")) {
-      feedClient = configureBuilder(StoreClient.builder(), config, environment).revisionFloor(new RevisionFloor()).connect();
+      feedClient =
+          configureBuilder(StoreClient.builder(), config, environment)
+              .revisionFloor(new RevisionFloor())
+              .connect();
       Path positionFile = config.directory().resolve(config.name() + "-feed-position");
-      Thread.ofPlatform().daemon().start(new FeedRecorder(feedClient, schema, keyspaces, positionFile, history));
+      Thread.ofPlatform()
+          .daemon()
+          .start(new FeedRecorder(feedClient, schema, keyspaces, positionFile, history));
     } else {
       feedClient = null;
     }

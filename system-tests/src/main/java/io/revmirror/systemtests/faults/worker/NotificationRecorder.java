@@ -56,7 +56,8 @@ final class NotificationRecorder {
         for (String keyspace : keyspaces) {
           for (RowChange<String> change :
               event.getChanges(Table.ofStrings(schema.getKeyspacePrefix(keyspace)))) {
-            changes.add(Schema.toChangedRow(keyspace + change.key(), change.row(), event.getRevision()));
+            changes.add(
+                Schema.toChangedRow(keyspace + change.key(), change.row(), event.getRevision()));
           }
         }
         if (!changes.isEmpty()) {

@@ -1,6 +1,5 @@
 package io.revmirror.systemtests.faults.worker;
 
-import java.util.Optional;
 import io.revmirror.client.Index;
 import io.revmirror.client.Query;
 import io.revmirror.client.RevmirrorException;
@@ -20,6 +19,7 @@ import io.revmirror.systemtests.faults.history.RowState;
 import io.revmirror.systemtests.faults.history.Selection;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The table and indexes of one run. A namespace keeps them apart from other data in the store. */
@@ -81,7 +81,8 @@ public final class Schema {
 
   /** Returns a tombstone if the commit of {@code revision} has left no {@code row}. */
   static RowState toChangedRow(String key, Optional<Row<String>> row, long revision) {
-    return row.map(present -> toRowState(key, present)).orElseGet(() -> RowState.ofTombstone(key, revision));
+    return row.map(present -> toRowState(key, present))
+        .orElseGet(() -> RowState.ofTombstone(key, revision));
   }
 
   public Observation runSelection(View view, Selection selection) {

@@ -285,10 +285,12 @@ final class HistoryTest {
     List<RowState> changes = List.of(updated, finalRows.getLast());
     finalRows.set(finalRows.indexOf(ROW), updated);
     events.add(
-        new Event.FeedCommits(MIRROR, 2, 3, Checksums.chainValue(0, Checksums.hashCommit(changes, List.of(ROW)))));
+        new Event.FeedCommits(
+            MIRROR, 2, 3, Checksums.chainValue(0, Checksums.hashCommit(changes, List.of(ROW)))));
     assertViolations();
     events.add(
-        new Event.FeedCommits(MIRROR, 2, 3, Checksums.chainValue(0, Checksums.hashCommit(changes, List.of()))));
+        new Event.FeedCommits(
+            MIRROR, 2, 3, Checksums.chainValue(0, Checksums.hashCommit(changes, List.of()))));
     assertViolations(Promise.COMPLETE_NOTIFICATIONS);
   }
 

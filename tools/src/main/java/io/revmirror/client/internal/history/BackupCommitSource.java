@@ -1,16 +1,16 @@
 package io.revmirror.client.internal.history;
 
-import io.revmirror.engine.batch.ChangeBatch;
-import io.revmirror.engine.batch.ChangeCursor;
+import io.revmirror.client.FeedPosition;
 import io.revmirror.client.internal.feed.CommitSource;
 import io.revmirror.client.internal.feed.FeedFilter;
-import io.revmirror.client.FeedPosition;
 import io.revmirror.client.internal.feed.FeedPositions;
+import io.revmirror.client.internal.feed.RawCommit;
+import io.revmirror.client.internal.sync.StreamPosition;
+import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.batch.ChangeCursor;
 import java.io.IOException;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
-import io.revmirror.client.internal.feed.RawCommit;
-import io.revmirror.client.internal.sync.StreamPosition;
 
 /** The commits of a change feed that a continuous backup had saved when this source was opened. */
 final class BackupCommitSource implements CommitSource {
@@ -39,7 +39,10 @@ final class BackupCommitSource implements CommitSource {
     this.filter = filter;
     revision = afterRevision;
     segments = archive.selectSegments(afterRevision, end.revision()).iterator();
-    rows = includesPreviousRows ? ReplayedRows.load(archive, filter, afterRevision, end.revision()) : null;
+    rows =
+        includesPreviousRows
+            ? ReplayedRows.load(archive, filter, afterRevision, end.revision())
+            : null;
   }
 
   @Override
@@ -89,7 +92,8 @@ final class BackupCommitSource implements CommitSource {
       while (batch == null) {
         closeSegment();
         segment =
-            new BlockCodec.SegmentReader(archive.disk(), archive.directory(), segments.next(), end.revision());
+            new BlockCodec.SegmentReader(
+                archive.disk(), archive.directory(), segments.next(), end.revision());
         batch = segment.readBatch();
       }
       return batch;

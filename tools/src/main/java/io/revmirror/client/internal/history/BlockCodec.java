@@ -1,7 +1,5 @@
 package io.revmirror.client.internal.history;
 
-import java.io.Closeable;
-import org.jspecify.annotations.Nullable;
 import com.github.luben.zstd.Zstd;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.OriginSection;
@@ -10,12 +8,14 @@ import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.engine.disk.Disk;
 import io.revmirror.engine.disk.DiskFile;
+import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.function.ObjLongConsumer;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The content of a segment file. A checksum covers the rest of its block.
@@ -61,7 +61,8 @@ final class BlockCodec {
       throws IOException {
     try (SegmentReader reader = new SegmentReader(disk, directory, segment, requiredRevision)) {
       for (ChangeBatch batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
-        action.accept(batch, reader.isTimeVerified ? OriginSection.readTimeMillis(batch).orElse(0) : 0);
+        action.accept(
+            batch, reader.isTimeVerified ? OriginSection.readTimeMillis(batch).orElse(0) : 0);
       }
     }
   }

@@ -1,19 +1,20 @@
 package io.revmirror.client.internal.history;
 
+import static java.util.Objects.requireNonNull;
+
+import io.revmirror.client.FeedPosition;
+import io.revmirror.client.RevmirrorException;
+import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.feed.BackupSourceProvider;
 import io.revmirror.client.internal.feed.CommitSource;
-import io.revmirror.protocol.ErrorCode;
-import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.feed.FeedFilter;
-import io.revmirror.client.FeedPosition;
-import java.io.IOException;
-import io.revmirror.engine.disk.LocalDisk;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.internal.sync.StreamPosition;
+import io.revmirror.engine.disk.LocalDisk;
 import io.revmirror.engine.snapshot.ZstdLibrary;
-import static java.util.Objects.requireNonNull;
+import io.revmirror.protocol.ErrorCode;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** Opens a backup for a change feed, up to where it shares the cluster's history (P12). */
 public final class DefaultBackupSourceProvider implements BackupSourceProvider {
@@ -43,7 +44,8 @@ public final class DefaultBackupSourceProvider implements BackupSourceProvider {
         ErrorCode.STORAGE_FAILURE, "cannot read the backup in " + directory + ": " + cause);
   }
 
-  private static long findLastRevision(ArchiveReader archive, long afterRevision, StreamPosition current) {
+  private static long findLastRevision(
+      ArchiveReader archive, long afterRevision, StreamPosition current) {
     Catalog catalog = archive.catalog();
     if (!current.continuesCluster(catalog.clusterId())) {
       throw Failures.fromCode(
@@ -56,13 +58,15 @@ public final class DefaultBackupSourceProvider implements BackupSourceProvider {
     }
     catalog.requireRevisions(afterRevision, afterRevision + 1);
     catalog.requirePosition(afterRevision, "rebuild the consumer's state from a snapshot");
-    long commonRevision = requireNonNull(catalog.history()).findLastCommonRevision(current.history());
+    long commonRevision =
+        requireNonNull(catalog.history()).findLastCommonRevision(current.history());
     if (commonRevision <= afterRevision) {
       throw Failures.fromCode(
           ErrorCode.HISTORY_MISMATCH,
           "the commits after revision %d in %s are not those of the store"
               .formatted(afterRevision, archive.directory()));
     }
-    return Math.min(catalog.findContiguousEnd(afterRevision), Math.min(commonRevision, current.revision()));
+    return Math.min(
+        catalog.findContiguousEnd(afterRevision), Math.min(commonRevision, current.revision()));
   }
 }

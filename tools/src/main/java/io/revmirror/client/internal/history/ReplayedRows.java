@@ -1,29 +1,28 @@
 package io.revmirror.client.internal.history;
 
-import java.util.zip.CRC32C;
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLongArray;
-import java.nio.ByteBuffer;
-import io.revmirror.engine.codec.ByteReader;
-import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.client.history.model.ChangeSelection;
+import io.revmirror.client.internal.feed.FeedFilter;
+import io.revmirror.client.internal.feed.RawChange;
+import io.revmirror.client.internal.feed.RawCommit;
+import io.revmirror.engine.Engine;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeBatchBuilder;
 import io.revmirror.engine.batch.ChangeCursor;
-import io.revmirror.client.history.model.ChangeSelection;
 import io.revmirror.engine.batch.ChangeType;
-import io.revmirror.engine.Engine;
-import io.revmirror.client.internal.feed.FeedFilter;
-import java.io.IOException;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.revmirror.engine.store.OffHeapEngine;
-import java.util.Optional;
-import io.revmirror.client.internal.feed.RawChange;
-import io.revmirror.client.internal.feed.RawCommit;
-import io.revmirror.engine.row.RowSlice;
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.engine.model.TransactionId;
+import io.revmirror.engine.row.RowSlice;
+import io.revmirror.engine.store.OffHeapEngine;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows that some later commits of a backup replace, as of the commit being replayed. Only the
@@ -37,19 +36,25 @@ final class ReplayedRows implements AutoCloseable {
   private static final int MAX_BUFFERED_BYTES = 1 << 20;
   private static final int ENTRY_OVERHEAD_BYTES = 64;
 
+  /** {@code row} is null after a deletion. */
+  private record BufferedRow(byte[] key, @Nullable StoredRow row) {}
+
   /** A bit for the hash of each changed key. */
   private final AtomicLongArray changedKeys = new AtomicLongArray(FILTER_BIT_COUNT / Long.SIZE);
 
   /** Each value ends with the revisions of its row, because a put sets the mod revision. */
   private final Engine engine = OffHeapEngine.createEmpty(Engine.INITIAL_REVISION, 0);
 
-  /** The changes that the engine does not have yet. An empty value is a deletion. */
-  private final Map<ByteBuffer, Optional<StoredRow>> bufferedRows = new LinkedHashMap<>();
+  /** The changes that the engine does not have yet. */
+  private final Map<ByteBuffer, BufferedRow> bufferedRows = new LinkedHashMap<>();
 
   private int bufferedBytes;
 
-  /** Loads the rows at {@code baseRevision} that {@code filter} selects up to {@code lastRevision}. */
-  static ReplayedRows load(ArchiveReader reader, FeedFilter filter, long baseRevision, long lastRevision)
+  /**
+   * Loads the rows at {@code baseRevision} that {@code filter} selects up to {@code lastRevision}.
+   */
+  static ReplayedRows load(
+      ArchiveReader reader, FeedFilter filter, long baseRevision, long lastRevision)
       throws IOException {
     ChangeSelection laterCommits =
         ChangeSelection.ALL.withFirstRevision(baseRevision + 1).withLastRevision(lastRevision);
@@ -61,7 +66,9 @@ final class ReplayedRows implements AutoCloseable {
             rows.markChangedKeys(reader, laterCommits, filter);
             var _ = reader.forEachRow(snapshot, rows::addSnapshotRow);
             reader.forEachBatch(
-                snapshot.revision(), baseRevision, batch -> rows.applyCommits(batch, snapshot.revision(), baseRevision));
+                snapshot.revision(),
+                baseRevision,
+                batch -> rows.applyCommits(batch, snapshot.revision(), baseRevision));
             return rows;
           } catch (IOException | RuntimeException e) {
             rows.close();
@@ -91,8 +98,10 @@ final class ReplayedRows implements AutoCloseable {
             () -> changedKeys,
             (bits, cursor) -> {
               if (filter.matchesChange(cursor)) {
-                int bitIndex = hashKey(cursor.getBuffer(), cursor.getKeyOffset(), cursor.getKeyLength());
-                bits.accumulateAndGet(bitIndex / Long.SIZE, 1L << bitIndex, (left, right) -> left | right);
+                int bitIndex =
+                    hashKey(cursor.getBuffer(), cursor.getKeyOffset(), cursor.getKeyLength());
+                bits.accumulateAndGet(
+                    bitIndex / Long.SIZE, 1L << bitIndex, (left, right) -> left | right);
               }
             });
   }
@@ -110,9 +119,13 @@ final class ReplayedRows implements AutoCloseable {
 
   private void addSnapshotRow(RowSlice row) {
     if (isMarked(row.buffer(), row.keyOffset(), row.keyLength())) {
-      byte[] key = Arrays.copyOfRange(row.buffer(), row.keyOffset(), row.keyOffset() + row.keyLength());
-      byte[] value = Arrays.copyOfRange(row.buffer(), row.valueOffset(), row.valueOffset() + row.valueLength());
-      setRow(key, new StoredRow(key, value, row.createRevision(), row.modRevision(), row.version()));
+      byte[] key =
+          Arrays.copyOfRange(row.buffer(), row.keyOffset(), row.keyOffset() + row.keyLength());
+      byte[] value =
+          Arrays.copyOfRange(
+              row.buffer(), row.valueOffset(), row.valueOffset() + row.valueLength());
+      setRow(
+          key, new StoredRow(key, value, row.createRevision(), row.modRevision(), row.version()));
     }
   }
 
@@ -120,28 +133,31 @@ final class ReplayedRows implements AutoCloseable {
     ChangeCursor cursor = batch.openCursor();
     while (cursor.nextCommit() && cursor.getRevision() <= lastRevision) {
       while (cursor.getRevision() > afterRevision && cursor.nextChange()) {
-        if (cursor.isRowChange() && isMarked(cursor.getBuffer(), cursor.getKeyOffset(), cursor.getKeyLength())) {
-          setRow(cursor.copyKey(), cursor.getType() == ChangeType.PUT_ROW ? cursor.copyRow() : null);
+        if (cursor.isRowChange()
+            && isMarked(cursor.getBuffer(), cursor.getKeyOffset(), cursor.getKeyLength())) {
+          setRow(
+              cursor.copyKey(), cursor.getType() == ChangeType.PUT_ROW ? cursor.copyRow() : null);
         }
       }
     }
   }
 
   private @Nullable StoredRow findRow(byte[] key) {
-    Optional<StoredRow> buffered = bufferedRows.get(ByteBuffer.wrap(key));
+    BufferedRow buffered = bufferedRows.get(ByteBuffer.wrap(key));
     if (buffered != null) {
-      return buffered.orElse(null);
+      return buffered.row();
     }
     StoredRow stored = engine.getWriterView().getRow(key);
     if (stored == null) {
       return null;
     }
     ByteReader reader = new ByteReader(stored.value());
-    return new StoredRow(key, reader.readBytes(), reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
+    return new StoredRow(
+        key, reader.readBytes(), reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
   }
 
   private void setRow(byte[] key, @Nullable StoredRow row) {
-    bufferedRows.put(ByteBuffer.wrap(key), Optional.ofNullable(row));
+    bufferedRows.put(ByteBuffer.wrap(key), new BufferedRow(key, row));
     bufferedBytes += ENTRY_OVERHEAD_BYTES + key.length + (row == null ? 0 : row.value().length);
     if (bufferedBytes >= MAX_BUFFERED_BYTES) {
       flushRows();
@@ -152,11 +168,13 @@ final class ReplayedRows implements AutoCloseable {
     ChangeBatchBuilder builder =
         new ChangeBatchBuilder(engine.getRevision(), engine.getWriterView().getHistoryHash())
             .beginCommit(TransactionId.NONE);
-    bufferedRows.forEach(
-        (key, row) ->
-            row.ifPresentOrElse(
-                present -> builder.putRow(present.key(), encodeValue(present), 1, 1),
-                () -> builder.deleteRow(key.array())));
+    for (BufferedRow buffered : bufferedRows.values()) {
+      if (buffered.row() == null) {
+        builder.deleteRow(buffered.key());
+      } else {
+        builder.putRow(buffered.key(), encodeValue(buffered.row()), 1, 1);
+      }
+    }
     engine.apply(builder.endCommit().build());
     engine.publish();
     bufferedRows.clear();
