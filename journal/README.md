@@ -10,6 +10,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [rejoin-rule](rejoin-rule.md): A restarted node votes only if a memory-backed marker vouches for its disk, or once it has been admitted again.
 - [identity](identity.md): Disks remember their incarnations, and elections count nodes that may have become voters, which fences former hosts.
 - [init](init.md): The lowest node forms a cluster by a two-phase commit, so the command holds no state and only a disk that predates the cluster is formatted.
+- [kubernetes](kubernetes.md): The chart runs `init` as an ordinary job, keeps the marker in the pod, and is tested on a real control plane with pods as processes.
 - [replicas](replicas.md): A replica is a member that elections disregard once its addition has committed; clients choose it by network distance and room.
 - [recover](recover.md): `recover` continues the most current log under a new cluster id, and renumbers the rows of its unconfirmed tail once.
 - [recovery-audit](recovery-audit.md): An independent test of `recover`, epochs and copies on real processes: its finds, and what held.

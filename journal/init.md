@@ -39,7 +39,8 @@ That finds them only while they run. The chart therefore also looks for their vo
 ## Evidence
 
 `InitCommandTest` runs real nodes in the simulator. Each seed has four rounds of two concurrent commands, which are killed within 150 ms, and power losses on 60% of the nodes.
-`-Dinit.seedCount=N` runs more than the default 40.
+`-Dinit.seedCount=N` runs more than the default 40; 2,000 passed. Each of these planted faults fails a test: no check for files without an identity,
+no check for dialing nodes, a format of a directory that has run, and a founding despite an expected cluster id.
 
 ## Limits
 

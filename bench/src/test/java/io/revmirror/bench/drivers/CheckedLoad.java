@@ -49,6 +49,7 @@ public final class CheckedLoad {
         Thread.ofPlatform().daemon().start(() -> load.writeRows(mirror));
       }
       Thread.ofPlatform().daemon().start(() -> load.readRows(mirror));
+      System.out.println("connected");
       BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
       while (input.readLine() != null) {
         load.printReport(store);
