@@ -33,3 +33,6 @@ The first start took 23 and 28 s. The upgrade changed the image's tag, but not i
 
 The first test of the restore began before the pods' JVMs had read their directories. Three nodes thus started on the restored data, and another joined them empty, so its own `restore` was refused.
 No row was lost, but with more empty nodes no leader would be elected. The guide now waits until every node logs that it is empty.
+
+In the second, the `export` after the restore timed out, and twice more on the same volumes, while the nodes warmed up on cores that other programs saturated. With the nodes at a lower priority
+it succeeded, and had the expected checksum. The script now repeats a failed export, but not one with another checksum.
