@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.batch.SyntheticJob;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.store.OffHeapEngine;
@@ -92,6 +93,7 @@ public final class WritePathWarmUp {
     WritePathWarmUp warmUp = new WritePathWarmUp(environment, maxRoundCount);
     CompletableFuture<Long> closed = warmUp.result.whenComplete((_, _) -> warmUp.close());
     warmUp.loop.execute(WritePathWarmUp::linkLateClasses);
+    warmUp.loop.execute(WritePathWarmUp::applyBulkJob);
     warmUp.loop.execute(() -> new ElectionWarmUp().runTerms());
     warmUp.loop.execute(() -> warmUp.submitRequest(new OpenSession(), warmUp::createIndex));
     return closed;
@@ -105,6 +107,16 @@ public final class WritePathWarmUp {
     var _ = MemorySegment.ofArray(new byte[0]);
     List.of(Engine.class, RaftNode.class, Message.class, WritePathWarmUp.class)
         .forEach(ClassLinker::linkClasses);
+  }
+
+  private static void applyBulkJob() {
+    try (Engine jobEngine = OffHeapEngine.createEmpty(Engine.INITIAL_REVISION, 0)) {
+      for (ChangeBatch batch : SyntheticJob.createBatches(Engine.INITIAL_REVISION, 0, 1)) {
+        jobEngine.retainRowHistoryFrom(jobEngine.getRevision() - 1);
+        jobEngine.apply(batch);
+        jobEngine.publish();
+      }
+    }
   }
 
   private void createIndex(Message sessionReply) {

@@ -109,6 +109,15 @@ final class StubCluster implements AutoCloseable {
         });
   }
 
+  /** Streams the batches of a bulk job. Thread-safe. */
+  void runBulkJob() {
+    loop.execute(
+        () -> {
+          store.addBulkJob();
+          scheduleDelivery();
+        });
+  }
+
   @Override
   public void close() {
     environment.close();

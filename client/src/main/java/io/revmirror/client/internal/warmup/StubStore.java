@@ -3,6 +3,7 @@ package io.revmirror.client.internal.warmup;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeBatchBuilder;
+import io.revmirror.engine.batch.SyntheticJob;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexKeyBuilder;
@@ -33,6 +34,7 @@ final class StubStore {
   private final long digest;
   private ChangeBatch lastBatch = createFirstBatch();
   private @Nullable ChangeBatchBuilder openBatch;
+  private int lastIndexId = INDEX_ID;
 
   StubStore() {
     try (Engine engine = OffHeapEngine.createEmpty(Engine.INITIAL_REVISION, 0)) {
@@ -69,13 +71,18 @@ final class StubStore {
     return openBatch.beginCommit(transactionId).endCommit().getRevision();
   }
 
+  /** Adds a whole {@link SyntheticJob}, so that no probe sees its rows in the digest. */
+  void addBulkJob() {
+    closeOpenBatch();
+    retainedBatches.addAll(
+        SyntheticJob.createBatches(
+            lastBatch.getRevision(), lastBatch.getHistoryHash(), ++lastIndexId));
+    lastBatch = retainedBatches.getLast();
+  }
+
   /** Closes the open batch, and returns the retained batches after {@code revision}. */
   List<ChangeBatch> getBatchesAfter(long revision) {
-    if (openBatch != null) {
-      lastBatch = openBatch.build();
-      openBatch = null;
-      retainedBatches.add(lastBatch);
-    }
+    closeOpenBatch();
     List<ChangeBatch> batches = new ArrayList<>();
     for (ChangeBatch batch : retainedBatches) {
       if (batch.getRevision() > revision) {
@@ -87,6 +94,14 @@ final class StubStore {
 
   void discardBatchesThrough(long revision) {
     retainedBatches.removeIf(batch -> batch.getRevision() <= revision);
+  }
+
+  private void closeOpenBatch() {
+    if (openBatch != null) {
+      lastBatch = openBatch.build();
+      openBatch = null;
+      retainedBatches.add(lastBatch);
+    }
   }
 
   private static ChangeBatch createFirstBatch() {

@@ -6,6 +6,7 @@ import io.revmirror.client.CommitStatistics;
 import io.revmirror.client.Index;
 import io.revmirror.client.ListenerRegistration;
 import io.revmirror.client.Mirror;
+import io.revmirror.client.MirrorStatistics;
 import io.revmirror.client.RevisionFloor;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.Table;
@@ -25,6 +26,7 @@ import java.util.function.Function;
  */
 final class WarmUpLoad implements AutoCloseable {
   static final int FIRST_FAILOVER_ROUND = 5;
+  static final int BULK_JOB_ROUND = 18;
 
   private static final int PACED_TRANSACTION_COUNT = 10;
   private static final long PACED_INTERVAL_NANOS = 500_000;
@@ -65,12 +67,19 @@ final class WarmUpLoad implements AutoCloseable {
     }
   }
 
+  MirrorStatistics getMirrorStatistics() {
+    return mirror.getStatistics();
+  }
+
   CommitStatistics getStatistics() {
     return mirror.getCommitStatistics();
   }
 
   /** Runs single transactions and then a burst, and waits for their outcomes. */
   void runRound(int roundIndex) {
+    if (roundIndex == BULK_JOB_ROUND) {
+      cluster.runBulkJob();
+    }
     try (ListenerRegistration _ = roundIndex % 2 == 0 ? mirror.addTraceListener(_ -> {}) : null) {
       List<CompletableFuture<?>> results = new ArrayList<>();
       for (int index = 0; index < PACED_TRANSACTION_COUNT; index++) {

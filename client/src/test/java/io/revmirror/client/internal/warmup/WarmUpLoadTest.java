@@ -32,6 +32,18 @@ class WarmUpLoadTest {
   }
 
   @Test
+  void mirrorAppliesTheBulkJobWithoutAReload() {
+    try (WarmUpLoad load = WarmUpLoad.start()) {
+      load.runRound(WarmUpLoad.BULK_JOB_ROUND);
+      while (load.getMirrorStatistics().streamBytes() < 1 << 20) {
+        assertThat(Thread.interrupted()).as("timed out at " + load.getMirrorStatistics()).isFalse();
+        load.runRound(0);
+      }
+      assertThat(load.getMirrorStatistics().reloadCount()).isZero();
+    }
+  }
+
+  @Test
   void stubRefusesAnotherClient() {
     try (StubCluster cluster = StubCluster.start();
         Environment environment = SystemEnvironment.create(null)) {
