@@ -2,6 +2,7 @@ package io.revmirror.server.validation;
 
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.protocol.commit.CommitRequest;
+import io.revmirror.protocol.commit.Write;
 import io.revmirror.server.index.IndexEntryChange;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +41,12 @@ public final class CostMeter {
 
   /** Returns the cost that is evident from {@code request} alone. */
   public static long estimateCostNanos(CommitRequest request) {
-    return estimateValidationNanos(request) + (long) CHANGE_NANOS * request.writes().size();
+    long costNanos = estimateValidationNanos(request);
+    for (Write write : request.writes()) {
+      long putBytes = write instanceof Write.Put put ? put.key().length + put.value().length : 0;
+      costNanos += CHANGE_NANOS + BYTE_CHANGE_NANOS * putBytes;
+    }
+    return costNanos;
   }
 
   /** Returns the cost of {@code request} if nothing of it is replicated. */
