@@ -11,6 +11,7 @@ import io.revmirror.cli.command.Subcommand;
 import io.revmirror.cli.command.TerminalText;
 import io.revmirror.cli.command.UsageException;
 import io.revmirror.client.BulkWriter;
+import io.revmirror.client.Client;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.internal.api.IndexedPointers;
 import io.revmirror.engine.model.Keys;
@@ -164,30 +165,17 @@ final class ImportCommand extends Subcommand {
   }
 
   private void importRows(Reader input) {
+    Client client = getClient();
     IndexedNameCheck nameCheck =
         new IndexedNameCheck(
             names ->
-                allowsSimilarNames ? List.of() : IndexedPointers.readPointers(getClient(), names));
-    BulkWriter writer = getClient().openBulkWriter(reason.createOptions());
+                allowsSimilarNames ? List.of() : IndexedPointers.readPointers(client, names));
+    BulkWriter writer = client.openBulkWriter(reason.createOptions());
     ShutdownDelay.beginDelay(getErrorOutput());
     ImportJob job = new ImportJob(writer, firstLine);
-    ProgressTimer timer = new ProgressTimer();
     try {
       try {
-        readRows(
-            input,
-            job::advanceToLine,
-            (lineNumber, row) -> {
-              try {
-                nameCheck.checkRow(row);
-              } catch (RevmirrorException e) {
-                throw createLineError(e.getCode(), lineNumber, describeCause(e));
-              }
-              job.addRow(lineNumber, row);
-              if (timer.isReportDue()) {
-                getErrorOutput().println(job.describeProgress());
-              }
-            });
+        writeRows(input, nameCheck, job);
       } catch (CommandException e) {
         writer.flush();
         throw new CommandException(
@@ -200,6 +188,39 @@ final class ImportCommand extends Subcommand {
     } catch (RevmirrorException e) {
       throw createLineError(
           e.getCode(), job.getResumeLine(), e.getMessage() + " (" + job.describeProgress() + ")");
+    }
+  }
+
+  private void writeRows(Reader input, IndexedNameCheck nameCheck, ImportJob job) {
+    ProgressTimer timer = new ProgressTimer();
+    BackgroundStage stage = new BackgroundStage();
+    try {
+      readRows(
+          stage.wrapInput(input),
+          lineNumber -> stage.addTask(() -> job.advanceToLine(lineNumber)),
+          (lineNumber, row) ->
+              stage.addTask(
+                  () -> {
+                    job.advanceToLine(lineNumber);
+                    checkNames(nameCheck, row, lineNumber);
+                    job.addRow(lineNumber, row);
+                    if (timer.isReportDue()) {
+                      getErrorOutput().println(job.describeProgress());
+                    }
+                  }));
+    } finally {
+      // A failure of the stage is on an earlier line than one of the parser, and replaces it.
+      stage.finishTasks();
+    }
+  }
+
+  private void checkNames(IndexedNameCheck nameCheck, RowParser.ParsedRow row, long lineNumber) {
+    try {
+      nameCheck.checkRow(row);
+    } catch (RevmirrorException e) {
+      throw createLineError(e.getCode(), lineNumber, describeCause(e));
+    } catch (IllegalArgumentException e) {
+      throw createLineError(ErrorCode.INVALID_REQUEST, lineNumber, describeCause(e));
     }
   }
 

@@ -26,6 +26,7 @@ import java.util.stream.Stream;
  */
 final class IndexedNameCheck {
   private static final int MAX_CACHED_QUERY_COUNT = 10_000;
+  private static final int MAX_CACHED_NAME_COUNT = 256;
 
   /** The members that are indexed in the rows under {@code keyPrefix}. */
   private record Scope(byte[] keyPrefix, Member root, boolean hasHiddenIndex) {
@@ -72,6 +73,7 @@ final class IndexedNameCheck {
 
   private final Function<List<String>, List<IndexedPointer>> pointerReader;
   private final Set<NameQuery> queryCache = new HashSet<>();
+  private final Map<String, String> normalizedNames = new HashMap<>();
   private final Set<String> pendingNames = new HashSet<>();
 
   /**
@@ -125,6 +127,13 @@ final class IndexedNameCheck {
     }
   }
 
+  private String getNormalizedName(String name) {
+    if (normalizedNames.size() > MAX_CACHED_NAME_COUNT) {
+      normalizedNames.clear();
+    }
+    return normalizedNames.computeIfAbsent(name, IndexedPointer::normalizeName);
+  }
+
   private void checkValue(JsonParser parser, Scope scope, Member parent) throws IOException {
     if (parser.hasToken(JsonToken.START_ARRAY)) {
       while (parser.nextToken() != JsonToken.END_ARRAY) {
@@ -133,7 +142,7 @@ final class IndexedNameCheck {
     } else if (parser.hasToken(JsonToken.START_OBJECT)) {
       while (parser.nextValue() != JsonToken.END_OBJECT) {
         String name = parser.currentName();
-        String normalizedName = normalizeName(name);
+        String normalizedName = getNormalizedName(name);
         Member member = parent.children().get(normalizedName);
         if (scope.hasHiddenIndex()
             && queryCache.add(new NameQuery(parent.names(), normalizedName))) {

@@ -704,6 +704,16 @@ class ImportExportTest {
   }
 
   @Test
+  void refusedNameIsReportedThoughTheParserHasReachedALaterError() throws IOException {
+    client.createIndex(IndexSpec.of("ahead", "ahead/", IndexField.ofJson("/owner")));
+    String content = "{\"id\":1}\n\n{\"id\":2,\"Owner\":1}\n{\"id\":3}\n{malformed\n";
+
+    assertThat(importText("a.jsonl", content, "--key-field=id --prefix=ahead/").waitForError())
+        .contains("line 3: 'Owner'", "1 rows saved", "--from-line 3");
+    assertThat(readRows("ahead/")).containsOnlyKeys("1");
+  }
+
+  @Test
   void resumesAfterAMalformedRow() throws IOException {
     String options = "--key-field=id --prefix=resumed/ --from-line=3";
     importText("rows.jsonl", "{\"id\":1}\n{malformed\n{\"id\":2}\n", options).waitForOutput();
