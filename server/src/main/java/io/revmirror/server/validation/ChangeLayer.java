@@ -71,8 +71,8 @@ public final class ChangeLayer {
   }
 
   /** Returns the index of the row change with {@code key}, or -1. */
-  int findChangeIndex(byte[] key) {
-    return changeIndexesByKey.getOrDefault(new HashedKey(key), -1);
+  int findChangeIndex(HashedKey key) {
+    return changeIndexesByKey.getOrDefault(key, -1);
   }
 
   long sumDeltas(int indexId, KeyRange range) {
@@ -95,7 +95,7 @@ public final class ChangeLayer {
 
       @Override
       public @Nullable StoredRow getRow(byte[] key) {
-        int index = findChangeIndex(key);
+        int index = findChangeIndex(new HashedKey(key));
         return index >= 0 ? commit.getRowChange(index).row() : base.getRow(key);
       }
 

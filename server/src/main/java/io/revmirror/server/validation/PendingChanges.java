@@ -83,7 +83,7 @@ final class PendingChanges implements RowReader {
   public @Nullable StoredRow getRow(byte[] key) {
     long baseRevision = revision - commits.size();
     if (window == null || window.getLowerBoundRevision() > baseRevision) {
-      return getRowOverlay().getRow(key);
+      return findRowInOverlays(key);
     }
     RecentChange change = window.findKeyChange(key, baseRevision);
     if (change == null) {
@@ -151,6 +151,22 @@ final class PendingChanges implements RowReader {
   /** Returns the index of the first commit after {@code earlierRevision}, or the commit count. */
   private int findIndexAfter(long earlierRevision) {
     return Math.clamp(commits.size() - (revision - earlierRevision), 0, commits.size());
+  }
+
+  /** A bulk job has many layers, and reads each of its rows, so the key is hashed once for all. */
+  private @Nullable StoredRow findRowInOverlays(byte[] key) {
+    HashedKey hashedKey = new HashedKey(key);
+    if (getRowOverlay().hasWrite(hashedKey)) {
+      return rowOverlay.getRow(key);
+    }
+    for (int index = layeredCommits.size() - 1; index >= 0; index--) {
+      ChangeSet commit = layeredCommits.get(index);
+      int changeIndex = requireNonNull(commit.layer()).findChangeIndex(hashedKey);
+      if (changeIndex >= 0) {
+        return commit.getRowChange(changeIndex).row();
+      }
+    }
+    return publishedRows.get().getRow(key);
   }
 
   private RowReader applyLayers() {
