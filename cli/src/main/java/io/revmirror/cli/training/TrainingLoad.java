@@ -36,6 +36,7 @@ final class TrainingLoad implements AutoCloseable {
   private static final long MAX_STEP_NANOS = SECONDS.toNanos(4);
   private static final List<Integer> CONCURRENCY_STEPS = List.of(4, 32, 400);
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final String LONG_OWNER = "owner-" + "x".repeat(300);
   private static final String INDEX_NAME = "rows_by_owner";
   private static final Table<byte[]> ROWS = Table.ofBytes("rows/");
   private static final Index<byte[]> BY_OWNER = ROWS.getIndex(INDEX_NAME);
@@ -66,6 +67,7 @@ final class TrainingLoad implements AutoCloseable {
   /** Failed transactions are part of the training, because leaders change meanwhile. */
   void runTransactions() throws InterruptedException {
     for (int concurrency : CONCURRENCY_STEPS) {
+      Thread bulkJob = Thread.startVirtualThread(this::runBulkJob);
       Semaphore permits = new Semaphore(concurrency);
       int commitCount =
           Math.min(MAX_COMMITS_PER_STEP, concurrency * COMMITS_PER_CONCURRENT_TRANSACTION);
@@ -81,6 +83,7 @@ final class TrainingLoad implements AutoCloseable {
         }
       }
       permits.acquire(concurrency);
+      bulkJob.join();
     }
   }
 
@@ -113,6 +116,19 @@ final class TrainingLoad implements AutoCloseable {
         .revisionFloor(new RevisionFloor())
         .connectTimeout(TIMEOUT)
         .connect();
+  }
+
+  /** Beside transactions, a bulk job takes them through branches that neither takes alone. */
+  private void runBulkJob() {
+    RandomGenerator random = ThreadLocalRandom.current();
+    try (BulkWriter bulkWriter = writer.openBulkWriter()) {
+      for (int index = 0; index < BULK_ROW_COUNT; index++) {
+        String key = "bulk-" + random.nextInt(5 * ROW_COUNT);
+        bulkWriter.put(ROWS, key, createValue(index % 100 == 0 ? LONG_OWNER : sampleOwner()));
+      }
+    } catch (RevmirrorException e) {
+      System.err.println("Skipping a bulk job of this term: " + e.getMessage());
+    }
   }
 
   private long writeRows(int rowCount) {
