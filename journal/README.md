@@ -72,6 +72,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [wake-ups](wake-ups.md): A mirror completes its commit from the stream, so the leader can batch its replies.
 - [core-loop](core-loop.md): Prepare writes on client loops and apply batches on a worker, which frees the leader's core loop.
 - [commit-cost](commit-cost.md): Scan JSON without Jackson where possible, reuse buffers, and keep batches short-lived.
+- [first-bulk-job](first-bulk-job.md): Warm up with keys and values of every length; the bound on a bulk job and on an import.
 - [flat-commit](flat-commit.md): Record commits in the conflict window on acceptance, and validate hashes and bytes that the client loops prepare.
 - [updates-at-the-leader](updates-at-the-leader.md): Turn patches and set updates into puts on the leader, and compare JSON by value.
 - [value-compression](value-compression.md): Code the values of a mirror with learned symbol tables, and keep them coded in its cache directory.

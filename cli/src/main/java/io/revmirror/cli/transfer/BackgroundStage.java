@@ -22,7 +22,8 @@ final class BackgroundStage {
   private static final int MAX_QUEUED_CHUNKS = 32;
 
   private final ExecutorService executor =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("import-writer").daemon().factory());
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("import-writer").daemon().factory());
   private final Queue<CompletableFuture<?>> queuedChunks = new ArrayDeque<>();
   private List<Runnable> openChunk = new ArrayList<>();
   private volatile @Nullable Throwable failure;

@@ -168,8 +168,7 @@ final class ImportCommand extends Subcommand {
     Client client = getClient();
     IndexedNameCheck nameCheck =
         new IndexedNameCheck(
-            names ->
-                allowsSimilarNames ? List.of() : IndexedPointers.readPointers(client, names));
+            names -> allowsSimilarNames ? List.of() : IndexedPointers.readPointers(client, names));
     BulkWriter writer = client.openBulkWriter(reason.createOptions());
     ShutdownDelay.beginDelay(getErrorOutput());
     ImportJob job = new ImportJob(writer, firstLine);

@@ -18,10 +18,10 @@ import java.util.function.IntConsumer;
  * The batches of a bulk job, for a warm-up. It creates an index, then inserts, rewrites and deletes
  * its rows, and drops the index, so the engine ends with the digest that it had.
  *
- * <p>The JVM discards optimized code at the first branch that it has not seen taken, and all replicas
- * see a new table at the same moment. The hash function alone has a branch for each class of lengths,
- * and takes half a second to compile. So keys and values have every such length, and the rows are
- * enough to split and merge branches and hash segments. See journal/first-bulk-job.md.
+ * <p>The JVM discards optimized code at the first branch that it has not seen taken, and all
+ * replicas see a new table at the same moment. The hash function alone has a branch for each class
+ * of lengths, and takes half a second to compile. So keys and values have every such length, and
+ * the rows are enough to split and merge branches and hash segments. See journal/first-bulk-job.md.
  */
 public final class SyntheticJob {
   private static final String KEY_PREFIX = "job/";

@@ -206,7 +206,8 @@ public final class ChangeSet {
 
   /** Returns the change of {@code key}, or null if there is none. */
   @Nullable RowChange findRowChange(byte[] key) {
-    int index = layer != null ? layer.findChangeIndex(new HashedKey(key)) : positions.findKeyIndex(key);
+    int index =
+        layer != null ? layer.findChangeIndex(new HashedKey(key)) : positions.findKeyIndex(key);
     return index < 0 ? null : getRowChange(index);
   }
 

@@ -19,7 +19,10 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
-/** The requests of one session: an index, then typical transactions, and a few resolutions and bulk commits. */
+/**
+ * The requests of one session: an index, then typical transactions, and a few resolutions and bulk
+ * commits.
+ */
 final class SyntheticRequests {
   private static final int INDEX_ID = 1;
   private static final int ROW_COUNT = 61;
