@@ -35,7 +35,8 @@ public interface ClientProvider {
       Settings settings,
       Scope scope,
       @Nullable Path cacheDirectory,
-      @Nullable Endpoint peerEndpoint);
+      @Nullable Endpoint peerEndpoint,
+      boolean compressesValues);
 
   /** Waits until {@code mirror} serves reads, or makes no progress for {@code timeoutNanos}. */
   void waitForFirstLoad(Mirror mirror, long timeoutNanos);

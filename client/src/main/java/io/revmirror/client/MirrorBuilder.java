@@ -17,6 +17,7 @@ public final class MirrorBuilder extends ClientBuilder<MirrorBuilder> {
   private @Nullable Path cacheDirectory;
   private @Nullable Endpoint peerEndpoint;
   private Scope scope = Scope.ALL;
+  private boolean compressesValues = true;
 
   MirrorBuilder() {}
 
@@ -68,6 +69,15 @@ public final class MirrorBuilder extends ClientBuilder<MirrorBuilder> {
   }
 
   /**
+   * Sets whether the mirror compresses the values in its memory. Without that, it typically needs
+   * almost twice the memory, but reads values of several kilobytes faster. Default: true.
+   */
+  public MirrorBuilder compressValues(boolean isEnabled) {
+    compressesValues = isEnabled;
+    return this;
+  }
+
+  /**
    * Starts a mirror and waits until it serves reads.
    *
    * @throws UnavailableException if it makes no progress for the connect timeout
@@ -89,7 +99,8 @@ public final class MirrorBuilder extends ClientBuilder<MirrorBuilder> {
    * NOT_READY} until it has loaded.
    */
   public Mirror start() {
-    return getProvider().startMirror(createSettings(), scope, cacheDirectory, peerEndpoint);
+    return getProvider()
+        .startMirror(createSettings(), scope, cacheDirectory, peerEndpoint, compressesValues);
   }
 
   @Override

@@ -45,7 +45,10 @@ public final class CodedValue {
     return buffer[offset] & 0xFF;
   }
 
+  /** Returns 0 if the slice is too short for a header. */
   public int getDecodedLength() {
-    return (buffer[offset + 1] & 0xFF) | (buffer[offset + 2] & 0xFF) << Byte.SIZE;
+    return length < HEADER_BYTES
+        ? 0
+        : (buffer[offset + 1] & 0xFF) | (buffer[offset + 2] & 0xFF) << Byte.SIZE;
   }
 }

@@ -22,7 +22,8 @@ final class KeyGroup {
     TRAINING
   }
 
-  record CurrentTable(int id, SymbolEncoder encoder) {}
+  /** {@code expectedRatio} is the bytes stored for each byte of the last held-out sample. */
+  record CurrentTable(int id, SymbolEncoder encoder, double expectedRatio) {}
 
   /** After a burst of trials, a group starts at most one in this interval. */
   private static final int TRIAL_COST_UNITS = 128;
@@ -53,9 +54,6 @@ final class KeyGroup {
   private ValueSample heldOutSample = new ValueSample();
   private int offeredValueCount;
 
-  /** Stored bytes for each byte of the last held-out sample. */
-  private double expectedRatio = 1;
-
   private int trialDebtUnits;
   private int intervalUnits = MIN_INTERVAL_UNITS;
   private int unitsUntilTrial;
@@ -78,6 +76,8 @@ final class KeyGroup {
     trialDebtUnits = Math.max(0, trialDebtUnits - 1);
     unitsUntilTrial = Math.max(0, unitsUntilTrial - 1);
     boolean canAffordTrial = trialDebtUnits <= (MAX_TRIAL_BURST - 1) * TRIAL_COST_UNITS;
+    CurrentTable current = currentTable;
+    double expectedRatio = current == null ? 1 : current.expectedRatio();
     if (state == State.MONITORING
         && canAffordTrial
         && (unitsUntilTrial == 0 || ratio > MAX_RATIO_INCREASE * expectedRatio)) {
@@ -98,6 +98,11 @@ final class KeyGroup {
     if (trainingSample.getTotalBytes() >= learner.getSampleBytes()) {
       startTraining(trainingSample, heldOutSample);
     }
+  }
+
+  synchronized void restoreTable(SymbolEncoder encoder, double expectedRatio) {
+    intervalUnits = MAX_INTERVAL_UNITS;
+    installTable(encoder, expectedRatio);
   }
 
   synchronized void abandonTraining() {
@@ -148,11 +153,10 @@ final class KeyGroup {
       }
     }
     CurrentTable previous = currentTable;
-    currentTable = encoder == null ? null : new CurrentTable(tableId, encoder);
+    currentTable = encoder == null ? null : new CurrentTable(tableId, encoder, ratio);
     if (previous != null) {
       tables.releaseTable(previous.id());
     }
-    expectedRatio = ratio;
     if (unitsUntilTrial == 0) {
       unitsUntilTrial = intervalUnits;
       intervalUnits = Math.min(MAX_INTERVAL_UNITS, INTERVAL_GROWTH_FACTOR * intervalUnits);

@@ -1,8 +1,35 @@
 package io.revmirror.engine.compress;
 
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.engine.codec.MalformedDataException;
+import java.util.Arrays;
+
 /** A string of 1 to {@link #MAX_BYTES} bytes in two little-endian words, padded with zeros. */
 record Symbol(long lowWord, long highWord, int length) implements Comparable<Symbol> {
   static final int MAX_BYTES = 15;
+
+  /** Reads a symbol that is not a literal. */
+  static Symbol readFrom(ByteReader reader) {
+    int length = reader.readVarInt();
+    if (length < 2 || length > MAX_BYTES) {
+      throw new MalformedDataException(
+          "a symbol has " + length + " bytes, expected 2 to " + MAX_BYTES);
+    }
+    byte[] bytes = Arrays.copyOf(reader.readRaw(length), SymbolTable.ENTRY_BYTES);
+    return new Symbol(
+        (long) SymbolTable.ARRAY_LONG.get(bytes, 0),
+        (long) SymbolTable.ARRAY_LONG.get(bytes, Long.BYTES),
+        length);
+  }
+
+  void writeTo(ByteWriter writer) {
+    writer.writeVarInt(length);
+    for (int index = 0; index < length; index++) {
+      writer.writeByte(
+          (int) ((index < Long.BYTES ? lowWord : highWord) >>> (index * Byte.SIZE)) & 0xFF);
+    }
+  }
 
   /** Returns this symbol followed by {@code next}, truncated to {@link #MAX_BYTES}. */
   Symbol append(Symbol next) {

@@ -1,5 +1,7 @@
 package io.revmirror.engine.compress;
 
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.memory.NativeMemory;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -29,12 +31,52 @@ public final class SymbolTable {
   /** For each code, the two words of its symbol. The last byte holds the length. */
   private final long[] words = new long[2 * CODE_COUNT];
 
+  /** The lengths again, in a sixteenth of the cache lines. An unused code has length 0. */
+  private final byte[] lengths = new byte[CODE_COUNT];
+
   private int symbolCount;
 
   SymbolTable() {
     for (int literal = 0; literal < LITERAL_COUNT; literal++) {
       addSymbol(new Symbol(literal, 0, 1));
     }
+  }
+
+  /** Reads the symbols from code 256 on. */
+  static SymbolTable readFrom(ByteReader reader) {
+    SymbolTable table = new SymbolTable();
+    reader.readList(CODE_COUNT - LITERAL_COUNT, Symbol::readFrom).forEach(table::addSymbol);
+    return table;
+  }
+
+  void writeTo(ByteWriter writer) {
+    writer.writeVarInt(symbolCount - LITERAL_COUNT);
+    for (int code = LITERAL_COUNT; code < symbolCount; code++) {
+      getSymbol(code).writeTo(writer);
+    }
+  }
+
+  /** Returns the total length of the symbols of the codes from {@code start} to {@code end}. */
+  int countSymbolBytes(byte[] codes, int start, int end) {
+    byte[] symbolLengths = lengths;
+    int total = 0;
+    int position = start;
+    for (; position <= end - Long.BYTES; position += 4 * CODE_BITS / Byte.SIZE) {
+      long bits = (long) ARRAY_LONG.get(codes, position);
+      total +=
+          symbolLengths[(int) bits & CODE_MASK]
+              + symbolLengths[(int) (bits >>> CODE_BITS) & CODE_MASK]
+              + symbolLengths[(int) (bits >>> (2 * CODE_BITS)) & CODE_MASK]
+              + symbolLengths[(int) (bits >>> (3 * CODE_BITS)) & CODE_MASK];
+    }
+    for (int bitIndex = 0;
+        bitIndex + CODE_BITS <= (end - position) * Byte.SIZE;
+        bitIndex += CODE_BITS) {
+      int index = position + (bitIndex >>> 3);
+      int bits = (codes[index] & 0xFF) | codes[index + 1] << Byte.SIZE;
+      total += symbolLengths[(bits >>> (bitIndex & 7)) & CODE_MASK];
+    }
+    return total;
   }
 
   /**
@@ -68,7 +110,7 @@ public final class SymbolTable {
   void addSymbol(Symbol symbol) {
     words[2 * symbolCount] = symbol.lowWord();
     words[2 * symbolCount + 1] = symbol.highWord() | ((long) symbol.length() << LENGTH_SHIFT);
-    symbolCount++;
+    lengths[symbolCount++] = (byte) symbol.length();
   }
 
   int getSymbolCount() {

@@ -1,8 +1,12 @@
 package io.revmirror.engine.compress;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.concurrent.Executor;
 
 /** The {@link KeyGroup}s of one engine, and the policy by which they train. Thread-safe. */
@@ -12,11 +16,13 @@ public final class TableLearner {
 
   private static final int MAX_SEGMENT_BYTES = 32;
 
+  private final TableRegistry tables;
   private final KeyGroup[] groups = new KeyGroup[GROUP_COUNT];
   private volatile CompressionPolicy policy = CompressionPolicy.NONE;
   private volatile Executor executor = Runnable::run;
 
   public TableLearner(TableRegistry tables) {
+    this.tables = tables;
     Arrays.setAll(groups, _ -> new KeyGroup(this, tables));
   }
 
@@ -26,6 +32,34 @@ public final class TableLearner {
     executor = trainingExecutor;
     for (KeyGroup group : groups) {
       group.abandonTraining();
+    }
+  }
+
+  /** Returns all tables, which include those of every version that a valid view has read. */
+  @SuppressWarnings("ReferenceEquality")
+  public StoredTables captureTables() {
+    SortedMap<Integer, SymbolTable> tablesById = tables.copyTablesById();
+    List<StoredTables.Group> storedGroups = new ArrayList<>();
+    for (int index = 0; index < GROUP_COUNT; index++) {
+      KeyGroup.CurrentTable current = groups[index].getCurrentTable();
+      if (current != null && tablesById.get(current.id()) == current.encoder().getTable()) {
+        int ratioPercent = (int) Math.round(100 * current.expectedRatio());
+        storedGroups.add(new StoredTables.Group(index, current.id(), ratioPercent));
+      }
+    }
+    return new StoredTables(tablesById, storedGroups);
+  }
+
+  /** Continues with the result of {@link #captureTables}. No value may have been coded yet. */
+  public void restoreTables(StoredTables stored) {
+    tables.restoreTables(stored.getTablesById());
+    Map<Integer, SymbolEncoder> encodersById = new HashMap<>();
+    for (StoredTables.Group group : stored.getGroups()) {
+      SymbolEncoder encoder =
+          encodersById.computeIfAbsent(
+              group.tableId(),
+              id -> new SymbolEncoder(Objects.requireNonNull(stored.getTablesById().get(id))));
+      groups[group.groupIndex()].restoreTable(encoder, group.expectedRatioPercent() / 100.0);
     }
   }
 

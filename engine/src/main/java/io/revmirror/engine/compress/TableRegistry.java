@@ -3,8 +3,11 @@ package io.revmirror.engine.compress;
 import static io.revmirror.engine.compress.CodedValue.HEADER_BYTES;
 import static java.util.Objects.requireNonNull;
 
+import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.engine.memory.NativeMemory;
 import java.util.Comparator;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +66,32 @@ public final class TableRegistry {
     return length;
   }
 
+  /**
+   * Throws {@link MalformedDataException} unless decoding {@code value} stays within its codes. For
+   * a load, which keeps the tables from being dropped.
+   */
+  public void requireDecodable(CodedValue value) {
+    boolean hasHeader = value.getLength() >= HEADER_BYTES && value.getTableId() <= MAX_TABLE_ID;
+    SymbolTable table = hasHeader ? tables[value.getTableId()] : null;
+    if (table == null) {
+      throw new MalformedDataException("a coded value refers to no symbol table");
+    }
+    int end = value.getOffset() + value.getLength();
+    int symbolBytes =
+        table.countSymbolBytes(value.getBuffer(), value.getOffset() + HEADER_BYTES, end);
+    int decodedLength = value.getDecodedLength();
+    if (decodedLength < ValueEncoder.MIN_VALUE_BYTES
+        || decodedLength > symbolBytes
+        || decodedLength <= symbolBytes - Symbol.MAX_BYTES) {
+      throw new MalformedDataException(
+          "a coded value has decodedLength "
+              + decodedLength
+              + " and symbols of "
+              + symbolBytes
+              + " bytes");
+    }
+  }
+
   public int getTableCount() {
     return tableCount;
   }
@@ -111,6 +140,23 @@ public final class TableRegistry {
   /** Undoes {@link #acquireTable}, once the group no longer hands out the table. */
   synchronized void releaseTable(int tableId) {
     groupCounts[tableId]--;
+    mayHaveUnusedTables = true;
+  }
+
+  synchronized SortedMap<Integer, SymbolTable> copyTablesById() {
+    SortedMap<Integer, SymbolTable> tablesById = new TreeMap<>();
+    for (int tableId = 1; tableId <= MAX_TABLE_ID; tableId++) {
+      if (tables[tableId] != null) {
+        tablesById.put(tableId, getTable(tableId));
+      }
+    }
+    return tablesById;
+  }
+
+  /** Fills an empty registry. */
+  synchronized void restoreTables(SortedMap<Integer, SymbolTable> tablesById) {
+    tablesById.forEach((tableId, table) -> tables[tableId] = table);
+    tableCount = countTables();
     mayHaveUnusedTables = true;
   }
 

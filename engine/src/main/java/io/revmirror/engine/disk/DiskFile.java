@@ -15,6 +15,11 @@ public interface DiskFile extends Closeable {
    */
   byte[] read(long position, int length) throws IOException;
 
+  /** Like {@link #read}, into the start of {@code target}. */
+  default void readInto(long position, byte[] target, int length) throws IOException {
+    System.arraycopy(read(position, length), 0, target, 0, length);
+  }
+
   /** Writes {@code length} bytes at {@code position}, extending the file if needed. */
   void write(long position, byte[] source, int offset, int length) throws IOException;
 

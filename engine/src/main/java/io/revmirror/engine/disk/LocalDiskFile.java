@@ -27,6 +27,12 @@ final class LocalDiskFile implements DiskFile {
   @Override
   public byte[] read(long position, int length) throws IOException {
     byte[] bytes = new byte[length];
+    readInto(position, bytes, length);
+    return bytes;
+  }
+
+  @Override
+  public void readInto(long position, byte[] bytes, int length) throws IOException {
     int readBytes = 0;
     while (readBytes < length) {
       int count =
@@ -36,7 +42,6 @@ final class LocalDiskFile implements DiskFile {
       }
       readBytes += count;
     }
-    return bytes;
   }
 
   @Override

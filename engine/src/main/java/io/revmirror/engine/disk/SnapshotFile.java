@@ -6,19 +6,23 @@ import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.engine.compress.CompressionPolicy;
 import io.revmirror.engine.snapshot.SnapshotLoader;
 import io.revmirror.engine.snapshot.SnapshotManifest;
+import io.revmirror.engine.store.CodedSection;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An open snapshot file: a checkpoint, a mirror's cache or a backup. Methods are thread-safe.
  *
  * <pre>
  * file    = magic:i32 version:i32 chunk* trailer trailerBytes:i32
- * trailer = manifest:bytes chunkOffset:i64*
+ * trailer = manifest:bytes chunkOffset:i64* codedSection?
  * </pre>
  *
  * <p>Chunks are stored in any order. The manifest has a checksum and holds each chunk's hash, so a
@@ -31,6 +35,9 @@ public final class SnapshotFile implements Closeable {
   /** The same layout. 0.5.0 refuses it, instead of restoring rows without their schemas. */
   static final int FORMAT_VERSION_WITH_EXTENDED_CATALOG = 2;
 
+  /** Has coded chunks and a {@link CodedSection}. Only a mirror's cache may have it. */
+  static final int FORMAT_VERSION_CODED = 3;
+
   static final int HEADER_BYTES = 8;
   static final int MAX_TRAILER_BYTES = 128 << 20;
 
@@ -38,8 +45,9 @@ public final class SnapshotFile implements Closeable {
   private final DiskFile file;
   private final SnapshotManifest manifest;
   private final long[] chunkOffsets;
+  private final @Nullable CodedSection codedSection;
 
-  private SnapshotFile(Path path, DiskFile file) throws IOException {
+  private SnapshotFile(Path path, DiskFile file, boolean isCache) throws IOException {
     this.path = path;
     this.file = file;
     long trailerEnd = file.getSize() - Integer.BYTES;
@@ -47,8 +55,11 @@ public final class SnapshotFile implements Closeable {
       throw new MalformedDataException("the snapshot file header is missing");
     }
     int version = readInt(Integer.BYTES);
-    if (version != FORMAT_VERSION && version != FORMAT_VERSION_WITH_EXTENDED_CATALOG) {
-      throw new MalformedDataException("format version is " + version + ", expected 1 or 2");
+    if (version == FORMAT_VERSION_CODED && !isCache) {
+      throw new MalformedDataException("it is the cache of a mirror, which only a mirror can load");
+    }
+    if (version < FORMAT_VERSION || version > FORMAT_VERSION_CODED) {
+      throw new MalformedDataException("format version is " + version + ", expected 1 to 3");
     }
     int trailerBytes = readInt(trailerEnd);
     if (trailerBytes < 0 || trailerBytes > Math.min(MAX_TRAILER_BYTES, trailerEnd - HEADER_BYTES)) {
@@ -57,6 +68,10 @@ public final class SnapshotFile implements Closeable {
     long chunksEnd = trailerEnd - trailerBytes;
     ByteReader trailer = new ByteReader(file.read(chunksEnd, trailerBytes));
     manifest = SnapshotManifest.decode(trailer.readBytes());
+    if (manifest.getCompressedBytes() > chunksEnd - HEADER_BYTES) {
+      throw new MalformedDataException(
+          "the chunks have " + manifest.getCompressedBytes() + " bytes, more than the file");
+    }
     chunkOffsets = new long[manifest.getChunkCount()];
     for (int index = 0; index < chunkOffsets.length; index++) {
       long offset = trailer.readLong();
@@ -67,6 +82,7 @@ public final class SnapshotFile implements Closeable {
       }
       chunkOffsets[index] = offset;
     }
+    codedSection = version == FORMAT_VERSION_CODED ? CodedSection.readFrom(trailer) : null;
     trailer.requireEnd();
   }
 
@@ -76,9 +92,18 @@ public final class SnapshotFile implements Closeable {
    * @throws MalformedDataException if it is not a complete snapshot file
    */
   public static SnapshotFile open(Disk disk, Path path) throws IOException {
+    return openFile(disk, path, false);
+  }
+
+  /** Like {@link #open}, but also accepts a coded snapshot, which is only for loading. */
+  public static SnapshotFile openCache(Disk disk, Path path) throws IOException {
+    return openFile(disk, path, true);
+  }
+
+  private static SnapshotFile openFile(Disk disk, Path path, boolean isCache) throws IOException {
     DiskFile file = disk.openForReading(path);
     try {
-      return new SnapshotFile(path, file);
+      return new SnapshotFile(path, file, isCache);
     } catch (MalformedDataException e) {
       file.close();
       throw new MalformedDataException(path + " is not a valid snapshot: " + e.getMessage(), e);
@@ -98,7 +123,8 @@ public final class SnapshotFile implements Closeable {
    * @throws MalformedDataException if it does not match the manifest
    */
   public byte[] readChunk(int chunkIndex) throws IOException {
-    byte[] chunk = readUnverifiedChunk(chunkIndex);
+    byte[] chunk =
+        file.read(chunkOffsets[chunkIndex], manifest.chunks().get(chunkIndex).compressedBytes());
     if (!manifest.chunks().get(chunkIndex).matchesChunk(chunk)) {
       throw new MalformedDataException(
           "chunk " + chunkIndex + " of " + path + " does not match its hash");
@@ -114,12 +140,16 @@ public final class SnapshotFile implements Closeable {
   /** Like {@link #loadEngine(Executor, int)}, and compresses the values. */
   public CompletableFuture<Engine> loadEngine(
       Executor workers, int parallelism, CompressionPolicy compression) {
-    return DiskTasks.submitTask(workers, () -> new SnapshotLoader(manifest, compression))
+    return DiskTasks.submitTask(
+            workers, () -> new SnapshotLoader(manifest, compression, codedSection))
         .thenCompose(
             loader -> {
               AtomicInteger nextIndex = new AtomicInteger();
+              Queue<byte[]> idleBuffers = new ConcurrentLinkedQueue<>();
               return DiskTasks.repeatStep(
-                      workers, parallelism, () -> loadChunk(loader, nextIndex.getAndIncrement()))
+                      workers,
+                      parallelism,
+                      () -> loadChunk(loader, nextIndex.getAndIncrement(), idleBuffers))
                   .thenApplyAsync(_ -> loader.finish(), workers)
                   .whenComplete((_, _) -> loader.close());
             });
@@ -130,16 +160,21 @@ public final class SnapshotFile implements Closeable {
     file.close();
   }
 
-  private boolean loadChunk(SnapshotLoader loader, int chunkIndex) throws IOException {
+  private boolean loadChunk(SnapshotLoader loader, int chunkIndex, Queue<byte[]> idleBuffers)
+      throws IOException {
     if (chunkIndex >= chunkOffsets.length) {
       return false;
     }
-    loader.loadChunk(chunkIndex, readUnverifiedChunk(chunkIndex));
+    // Garbage of the size of the file would grow the heap, which then stays resident.
+    int length = manifest.chunks().get(chunkIndex).compressedBytes();
+    byte[] buffer = idleBuffers.poll();
+    if (buffer == null || buffer.length < length) {
+      buffer = new byte[length + length / 4];
+    }
+    file.readInto(chunkOffsets[chunkIndex], buffer, length);
+    loader.loadChunk(chunkIndex, buffer, length);
+    idleBuffers.add(buffer);
     return true;
-  }
-
-  private byte[] readUnverifiedChunk(int chunkIndex) throws IOException {
-    return file.read(chunkOffsets[chunkIndex], manifest.chunks().get(chunkIndex).compressedBytes());
   }
 
   private int readInt(long position) throws IOException {

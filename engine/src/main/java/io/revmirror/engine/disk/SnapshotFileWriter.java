@@ -6,6 +6,7 @@ import io.revmirror.engine.EngineView;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.snapshot.SnapshotManifest;
 import io.revmirror.engine.snapshot.SnapshotWriter;
+import io.revmirror.engine.store.CodedSection;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -17,7 +18,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a {@link SnapshotFile} under a temporary name, and renames it once it is complete and
@@ -78,27 +79,25 @@ public final class SnapshotFileWriter implements Closeable {
       Disk disk, Path path, EngineView view, UUID clusterId, Executor workers, int parallelism) {
     return writeView(
         () -> createUnlocked(disk, path),
-        view,
+        () -> new SnapshotWriter(view),
         clusterId,
         new byte[0],
         workers,
-        parallelism,
-        () -> false);
+        parallelism);
   }
 
-  /** Writes {@code view}, and yields the processor to other threads while {@code isBackground}. */
+  /** Writes the chunks of a new source to a new file. */
   public static CompletableFuture<Void> writeView(
       Callable<SnapshotFileWriter> writerFactory,
-      EngineView view,
+      Callable<SnapshotWriter> sourceFactory,
       UUID clusterId,
       byte[] attachment,
       Executor workers,
-      int parallelism,
-      BooleanSupplier isBackground) {
+      int parallelism) {
     return DiskTasks.submitTask(workers, writerFactory)
         .thenCompose(
             writer ->
-                DiskTasks.submitTask(workers, () -> new SnapshotWriter(view, isBackground))
+                DiskTasks.submitTask(workers, sourceFactory)
                     .thenCompose(
                         source ->
                             writer.writeChunks(source, clusterId, attachment, workers, parallelism))
@@ -125,7 +124,7 @@ public final class SnapshotFileWriter implements Closeable {
                     workers,
                     () -> {
                       SnapshotManifest manifest = source.finish(clusterId, attachment);
-                      commit(manifest);
+                      commit(manifest, source.createCodedSection());
                       return manifest;
                     }))
         .whenComplete((_, _) -> source.close());
@@ -160,12 +159,20 @@ public final class SnapshotFileWriter implements Closeable {
   }
 
   /** Appends {@code manifest} and makes the file durable under its final name. */
-  public synchronized void commit(SnapshotManifest manifest) throws IOException {
+  public void commit(SnapshotManifest manifest) throws IOException {
+    commit(manifest, null);
+  }
+
+  private synchronized void commit(SnapshotManifest manifest, @Nullable CodedSection codedSection)
+      throws IOException {
     if (chunkOffsets.size() != manifest.getChunkCount()) {
       throw new IllegalStateException(chunkOffsets.size() + " chunks were written for " + manifest);
     }
     ByteWriter trailer = new ByteWriter().writeBytes(manifest.encode());
     chunkOffsets.values().forEach(trailer::writeLong);
+    if (codedSection != null) {
+      codedSection.writeTo(trailer);
+    }
     if (trailer.getSize() > SnapshotFile.MAX_TRAILER_BYTES) {
       throw new IOException(
           "the trailer of %s would have %d bytes, limit %d"
@@ -176,7 +183,12 @@ public final class SnapshotFileWriter implements Closeable {
         manifest.catalog().exceedsFormatOf050()
             ? SnapshotFile.FORMAT_VERSION_WITH_EXTENDED_CATALOG
             : SnapshotFile.FORMAT_VERSION;
-    file.write(0, new ByteWriter().writeInt(SnapshotFile.MAGIC).writeInt(version).toByteArray());
+    file.write(
+        0,
+        new ByteWriter()
+            .writeInt(SnapshotFile.MAGIC)
+            .writeInt(codedSection != null ? SnapshotFile.FORMAT_VERSION_CODED : version)
+            .toByteArray());
     file.sync();
     disk.rename(temporaryPath, path);
     disk.syncDirectory(requireNonNull(path.getParent()));

@@ -96,6 +96,16 @@ public final class RowIdTable {
     NativeMemory.putLongRelease(getEntryAddress(rowId), version);
   }
 
+  /** Sets the versions of {@code count} of the initial rows, before the table is published. */
+  public void loadVersions(int firstRowId, long[] versions, int count) {
+    for (int index = 0; index < count; ) {
+      int rowId = firstRowId + index;
+      int length = Math.min(count - index, IdPage.ID_COUNT - rowId % IdPage.ID_COUNT);
+      NativeMemory.copyFromArray(versions, index, getEntryAddress(rowId), length);
+      index += length;
+    }
+  }
+
   /** Returns a free id. {@link #setNewestVersion} must follow before any id is freed. */
   public int allocateRowId() {
     if (!densePagesWithFreeIds.get(recentPageIndex)) {

@@ -45,8 +45,17 @@ final class VersionHeader {
     long overheadBytes =
         valueLength == NO_VALUE ? 0 : getBodyBytes(version) - keyLength - valueLength;
     long link = previousVersion >>> ALIGNMENT_BITS;
-    putLong(version, (link << LINK_SHIFT) | (overheadBytes << KEY_LENGTH_BITS) | keyLength);
-    putInt(version + ROW_ID_OFFSET, isCoded ? rowId | CODED_FLAG : rowId);
+    putLong(version, (link << LINK_SHIFT) | encodeLengths(keyLength, overheadBytes));
+    putInt(version + ROW_ID_OFFSET, encodeRowId(rowId, isCoded));
+  }
+
+  /** Returns the first word of a version without a predecessor. */
+  static long encodeLengths(int keyLength, long overheadBytes) {
+    return (overheadBytes << KEY_LENGTH_BITS) | keyLength;
+  }
+
+  static int encodeRowId(int rowId, boolean isCoded) {
+    return isCoded ? rowId | CODED_FLAG : rowId;
   }
 
   static int getKeyLength(long version) {

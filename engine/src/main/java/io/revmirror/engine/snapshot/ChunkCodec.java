@@ -33,10 +33,15 @@ final class ChunkCodec {
   private ChunkCodec() {}
 
   static void writeRow(RowSlice row, ByteWriter writer) {
-    writer.writeVarInt(row.keyLength()).writeVarInt(row.valueLength()).writeVarLong(row.version());
-    writer.writeVarLong(row.modRevision() - row.createRevision()).writeVarLong(row.modRevision());
+    writer.writeVarInt(row.keyLength()).writeVarInt(row.valueLength());
+    writeRevisions(row, writer);
     writer.writeRaw(row.buffer(), row.keyOffset(), row.keyLength());
     writer.writeRaw(row.buffer(), row.valueOffset(), row.valueLength());
+  }
+
+  static void writeRevisions(RowSlice row, ByteWriter writer) {
+    writer.writeVarLong(row.version()).writeVarLong(row.modRevision() - row.createRevision());
+    writer.writeVarLong(row.modRevision());
   }
 
   /** Reads a row from {@code reader}, which must read {@code buffer}. */
@@ -57,6 +62,20 @@ final class ChunkCodec {
         modRevision - age,
         modRevision,
         version);
+  }
+
+  /** Imports rows from {@code reader}, which must read {@code buffer}. */
+  static void readRows(
+      ByteReader reader,
+      byte[] buffer,
+      int firstRank,
+      int rowCount,
+      ChunkImporter importer,
+      ProcessorYielder yielder) {
+    for (int index = 0; index < rowCount; index++) {
+      importer.addRow(readRow(reader, buffer), firstRank + index);
+      yielder.countEntry();
+    }
   }
 
   /** Writes members given as index key and row rank. */
@@ -146,10 +165,10 @@ final class ChunkCodec {
     }
   }
 
-  static void decompressChunk(byte[] chunk, byte[] target, int rawBytes) {
+  static void decompressChunk(byte[] chunk, int length, byte[] target, int rawBytes) {
     long size;
     try {
-      size = Zstd.decompressByteArray(target, 0, rawBytes, chunk, 0, chunk.length);
+      size = Zstd.decompressByteArray(target, 0, rawBytes, chunk, 0, length);
     } catch (ZstdException e) {
       throw new MalformedDataException("cannot decompress a chunk: " + e.getMessage(), e);
     }

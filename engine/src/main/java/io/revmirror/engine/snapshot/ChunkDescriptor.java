@@ -6,8 +6,10 @@ import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.engine.codec.Sha256;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.row.RowSlice;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 
 /**
  * A manifest's description of one chunk.
@@ -15,7 +17,7 @@ import java.util.function.Consumer;
  * @param space 0 for a chunk of rows, or the id of the index whose members the chunk holds
  * @param entryCount the number of rows or members
  * @param rawBytes the size before compression
- * @param sha256 the hash of the compressed bytes
+ * @param sha256 the hash of the compressed bytes, or in a coded snapshot their checksum
  */
 public record ChunkDescriptor(
     int space, int entryCount, int rawBytes, int compressedBytes, byte[] sha256) {
@@ -51,14 +53,28 @@ public record ChunkDescriptor(
 
   /** Returns whether {@code chunk} has the described size and hash. */
   public boolean matchesChunk(byte[] chunk) {
-    return chunk.length == compressedBytes && Arrays.equals(sha256, Sha256.computeHash(chunk));
+    return matchesChunk(chunk, chunk.length, false);
+  }
+
+  boolean matchesChunk(byte[] chunk, int length, boolean isCoded) {
+    return length == compressedBytes && Arrays.equals(sha256, computeHash(chunk, length, isCoded));
+  }
+
+  /** No other process supplies a coded chunk, so a padded CRC32C does, at a tenth of the time. */
+  static byte[] computeHash(byte[] chunk, int length, boolean isCoded) {
+    if (!isCoded) {
+      return Sha256.computeHash(chunk, length);
+    }
+    CRC32C checksum = new CRC32C();
+    checksum.update(chunk, 0, length);
+    return ByteBuffer.allocate(SHA256_BYTES).putInt((int) checksum.getValue()).array();
   }
 
   /** Visits the rows of {@code chunk}, which must match this descriptor. An index has none. */
   public void forEachRow(byte[] chunk, Consumer<RowSlice> action) {
     if (space == Keys.ROW_SPACE) {
       byte[] buffer = new byte[rawBytes];
-      ChunkCodec.decompressChunk(chunk, buffer, rawBytes);
+      ChunkCodec.decompressChunk(chunk, chunk.length, buffer, rawBytes);
       ByteReader reader = new ByteReader(buffer);
       for (int index = 0; index < entryCount; index++) {
         action.accept(ChunkCodec.readRow(reader, buffer));

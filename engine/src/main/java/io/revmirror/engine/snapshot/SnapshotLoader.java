@@ -6,10 +6,11 @@ import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.engine.compress.CompressionPolicy;
 import io.revmirror.engine.memory.ResourceGuard;
 import io.revmirror.engine.model.Keys;
-import io.revmirror.engine.row.RowSlice;
 import io.revmirror.engine.store.ChunkImporter;
+import io.revmirror.engine.store.CodedSection;
 import io.revmirror.engine.store.StateImporter;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds an {@link Engine} from a snapshot's chunks. Chunks may be loaded in any order and from any
@@ -22,6 +23,7 @@ public final class SnapshotLoader implements AutoCloseable {
   private final SnapshotManifest manifest;
 
   private final ChunkLayout layout;
+  private final boolean isCoded;
 
   private final StateImporter importer;
   private final ResourceGuard importerGuard;
@@ -30,18 +32,31 @@ public final class SnapshotLoader implements AutoCloseable {
 
   /** Creates a loader whose engine stores values as they are. */
   public SnapshotLoader(SnapshotManifest manifest) {
-    this(manifest, CompressionPolicy.NONE);
+    this(manifest, CompressionPolicy.NONE, null);
   }
 
   /**
    * Allocates the tables for the rows of {@code manifest}.
    *
+   * @param codedSection null unless the snapshot is coded
    * @throws MalformedDataException if its chunk list is invalid
    */
-  public SnapshotLoader(SnapshotManifest manifest, CompressionPolicy compression) {
+  public SnapshotLoader(
+      SnapshotManifest manifest,
+      CompressionPolicy compression,
+      @Nullable CodedSection codedSection) {
+    isCoded = codedSection != null;
+    if (isCoded && !manifest.keyspaceTable().equals(KeyspaceTable.EMPTY)) {
+      throw new MalformedDataException("the coded " + manifest + " has a table of keyspaces");
+    }
     this.manifest = manifest;
     layout = new ChunkLayout(manifest);
-    importer = new StateImporter(layout.getFirstRowRank(manifest.getChunkCount()), compression);
+    importer =
+        new StateImporter(
+            manifest.revision(),
+            layout.getFirstRowRank(manifest.getChunkCount()),
+            compression,
+            codedSection);
     importerGuard = new ResourceGuard("snapshot loader", importer::freeMemory);
   }
 
@@ -53,8 +68,13 @@ public final class SnapshotLoader implements AutoCloseable {
    * @throws IllegalStateException if the loader is closed
    */
   public void loadChunk(int chunkIndex, byte[] chunk) {
+    loadChunk(chunkIndex, chunk, chunk.length);
+  }
+
+  /** Like {@link #loadChunk(int, byte[])}, for the first {@code length} bytes of a buffer. */
+  public void loadChunk(int chunkIndex, byte[] chunk, int length) {
     ChunkDescriptor descriptor = manifest.chunks().get(chunkIndex);
-    if (!descriptor.matchesChunk(chunk)) {
+    if (!descriptor.matchesChunk(chunk, length, isCoded)) {
       throw new MalformedDataException(
           "chunk " + chunkIndex + " of the " + manifest + " does not match its hash");
     }
@@ -84,7 +104,6 @@ public final class SnapshotLoader implements AutoCloseable {
       return guard.callGuarded(
           () ->
               importer.buildEngine(
-                  manifest.revision(),
                   manifest.historyHash(),
                   manifest.catalog(),
                   manifest.digest(),
@@ -113,26 +132,23 @@ public final class SnapshotLoader implements AutoCloseable {
     ChunkDescriptor descriptor = manifest.chunks().get(chunkIndex);
     ProcessorYielder yielder = new ProcessorYielder(YIELD_DURATION_NANOS);
     byte[] buffer = target.getChunkBuffer(descriptor.rawBytes());
-    ChunkCodec.decompressChunk(chunk, buffer, descriptor.rawBytes());
-    ByteReader reader = new ByteReader(buffer, 0, descriptor.rawBytes());
-    if (descriptor.space() == Keys.ROW_SPACE) {
-      int endRank = layout.getFirstRowRank(chunkIndex + 1);
-      for (int rank = layout.getFirstRowRank(chunkIndex); rank < endRank; rank++) {
-        target.addRow(requireVisible(ChunkCodec.readRow(reader, buffer)), rank);
-        yielder.countEntry();
-      }
+    if (isCoded && descriptor.compressedBytes() == descriptor.rawBytes()) {
+      System.arraycopy(chunk, 0, buffer, 0, descriptor.rawBytes());
     } else {
+      ChunkCodec.decompressChunk(
+          chunk, descriptor.compressedBytes(), buffer, descriptor.rawBytes());
+    }
+    ByteReader reader = new ByteReader(buffer, 0, descriptor.rawBytes());
+    int firstRank = layout.getFirstRowRank(chunkIndex);
+    int entryCount = descriptor.entryCount();
+    if (descriptor.space() != Keys.ROW_SPACE) {
       ChunkCodec.readMembers(
-          reader, descriptor.entryCount(), layout.countOmittedRows(chunkIndex), target, yielder);
+          reader, entryCount, layout.countOmittedRows(chunkIndex), target, yielder);
+    } else if (isCoded) {
+      CodedRowCodec.readRows(reader, buffer, firstRank, entryCount, target, yielder);
+    } else {
+      ChunkCodec.readRows(reader, buffer, firstRank, entryCount, target, yielder);
     }
     reader.requireEnd();
-  }
-
-  private RowSlice requireVisible(RowSlice row) {
-    if (row.modRevision() > manifest.revision()) {
-      throw new MalformedDataException(
-          "a row of the " + manifest + " has modRevision " + row.modRevision());
-    }
-    return row;
   }
 }

@@ -4,13 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.codec.ByteWriter;
-import io.revmirror.engine.codec.Sha256;
 import io.revmirror.engine.memory.ResourceGuard;
 import io.revmirror.engine.model.IndexTrees;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.Scope;
 import io.revmirror.engine.snapshot.ChunkCodec.Compressor;
+import io.revmirror.engine.store.CodedSection;
 import io.revmirror.engine.store.StateExporter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * which is cheap, and can be encoded in parallel.
  *
  * <p>Chunk boundaries and bytes depend only on the rows, index entries and keyspaces, so replicas
- * of one revision write identical chunks.
+ * of one revision write identical chunks. That does not hold for a <em>coded</em> snapshot, which
+ * has the values as this engine stores them, and is for its own cache directory.
  */
 public final class SnapshotWriter implements AutoCloseable {
   private static final int TARGET_CHUNK_BYTES = 1 << 20;
@@ -42,6 +43,8 @@ public final class SnapshotWriter implements AutoCloseable {
   private final EngineView view;
   private final int targetChunkBytes;
   private final BooleanSupplier isBackground;
+  private final boolean isCoded;
+  private final Map<Integer, Long> digestsBySpace = new ConcurrentSkipListMap<>();
   private final StateExporter exporter;
   private final ResourceGuard exporterGuard;
   private final Queue<Compressor> idleCompressors = new ConcurrentLinkedQueue<>();
@@ -62,14 +65,16 @@ public final class SnapshotWriter implements AutoCloseable {
 
   /** Creates a writer that yields the processor to other threads while {@code isBackground}. */
   public SnapshotWriter(EngineView view, BooleanSupplier isBackground) {
-    this(view, TARGET_CHUNK_BYTES, isBackground);
+    this(view, TARGET_CHUNK_BYTES, isBackground, false);
   }
 
   SnapshotWriter(EngineView view, int targetChunkBytes) {
-    this(view, targetChunkBytes, () -> false);
+    this(view, targetChunkBytes, () -> false, false);
   }
 
-  private SnapshotWriter(EngineView view, int targetChunkBytes, BooleanSupplier isBackground) {
+  SnapshotWriter(
+      EngineView view, int targetChunkBytes, BooleanSupplier isBackground, boolean isCoded) {
+    this.isCoded = isCoded;
     this.isBackground = isBackground;
     this.view = view;
     this.targetChunkBytes = targetChunkBytes;
@@ -79,10 +84,16 @@ public final class SnapshotWriter implements AutoCloseable {
         .forEach(definition -> remainingSpaces.add(definition.id()));
   }
 
+  /** Creates the writer of a coded snapshot. */
+  public static SnapshotWriter createCoded(EngineView view, BooleanSupplier isBackground) {
+    return new SnapshotWriter(view, TARGET_CHUNK_BYTES, isBackground, true);
+  }
+
   /** Delimits the next chunk, or returns null after the last. */
   public synchronized @Nullable PendingChunk nextChunk() {
     if (keyspaceTable == null) {
-      keyspaceTable = exporterGuard.callGuarded(this::delimitKeyspaces);
+      keyspaceTable =
+          isCoded ? KeyspaceTable.EMPTY : exporterGuard.callGuarded(this::delimitKeyspaces);
     }
     while (!remainingSpaces.isEmpty()) {
       int space = remainingSpaces.getFirst();
@@ -108,6 +119,15 @@ public final class SnapshotWriter implements AutoCloseable {
     boolean hasRemainingRows =
         remainingSpaces.contains(Keys.ROW_SPACE) && nextRank < view.getRowCount();
     return hasRemainingRows ? (int) (99L * nextRank / view.getRowCount()) : 99;
+  }
+
+  /**
+   * Returns null unless the snapshot is coded. Every chunk must have been encoded.
+   *
+   * @throws IllegalStateException if the chunks do not have the digest of the view
+   */
+  public @Nullable CodedSection createCodedSection() {
+    return isCoded ? exporter.createCodedSection(digestsBySpace) : null;
   }
 
   /** Returns the manifest and closes this writer. Every chunk must have been encoded. */
@@ -179,35 +199,66 @@ public final class SnapshotWriter implements AutoCloseable {
       Compressor compressor = idleCompressor != null ? idleCompressor : new Compressor();
       ByteWriter raw = compressor.beginChunk();
       ProcessorYielder yielder = createYielder();
-      exporterGuard.runGuarded(() -> writeEntries(raw, yielder));
-      byte[] chunk = compressor.compressChunk(yielder);
-      byte[] sha256 = Sha256.computeHash(chunk);
+      boolean isCompressed = exporterGuard.callGuarded(() -> writeEntries(raw, yielder));
+      byte[] chunk = isCompressed ? compressor.compressChunk(yielder) : raw.toByteArray();
+      if (isCoded && chunk.length >= raw.getSize() && isCompressed) {
+        chunk = raw.toByteArray();
+      }
+      byte[] sha256 = ChunkDescriptor.computeHash(chunk, chunk.length, isCoded);
       descriptorsByIndex.put(
           index, new ChunkDescriptor(space, entryCount, raw.getSize(), chunk.length, sha256));
       idleCompressors.add(compressor);
       return chunk;
     }
 
-    private void writeEntries(ByteWriter raw, ProcessorYielder yielder) {
-      if (space == Keys.ROW_SPACE) {
-        exporter.exportRows(
-            fromRank,
-            entryCount,
-            row -> {
-              ChunkCodec.writeRow(row, raw);
-              yielder.countEntry();
-            });
-      } else {
-        ChunkCodec.MemberWriter members = new ChunkCodec.MemberWriter(raw);
-        exporter.exportMembers(
-            space,
-            fromRank,
-            entryCount,
-            (indexKey, rowRank) -> {
-              members.accept(indexKey, rowRank);
-              yielder.countEntry();
-            });
+    /** Returns whether to compress them. */
+    private boolean writeEntries(ByteWriter raw, ProcessorYielder yielder) {
+      if (space != Keys.ROW_SPACE) {
+        writeMembers(raw, yielder);
+        return !isCoded;
       }
+      if (isCoded) {
+        return writeCodedRows(raw, yielder);
+      }
+      exporter.exportRows(
+          fromRank,
+          entryCount,
+          row -> {
+            ChunkCodec.writeRow(row, raw);
+            yielder.countEntry();
+          });
+      return true;
+    }
+
+    private boolean writeCodedRows(ByteWriter raw, ProcessorYielder yielder) {
+      CodedRowCodec.RowWriter rows = new CodedRowCodec.RowWriter(raw);
+      long digest =
+          exporter.exportCodedRows(
+              fromRank,
+              entryCount,
+              (row, coded, digestTerm) -> {
+                rows.writeRow(row, coded, digestTerm);
+                yielder.countEntry();
+              });
+      digestsBySpace.merge(space, digest, Long::sum);
+      return rows.isMostlyUncoded();
+    }
+
+    private void writeMembers(ByteWriter raw, ProcessorYielder yielder) {
+      if (isCoded) {
+        long digest =
+            exporter.computeMemberDigest(space, fromRank, entryCount, yielder::countEntry);
+        digestsBySpace.merge(space, digest, Long::sum);
+      }
+      ChunkCodec.MemberWriter members = new ChunkCodec.MemberWriter(raw);
+      exporter.exportMembers(
+          space,
+          fromRank,
+          entryCount,
+          (indexKey, rowRank) -> {
+            members.accept(indexKey, rowRank);
+            yielder.countEntry();
+          });
     }
   }
 }

@@ -1,36 +1,32 @@
 package io.revmirror.engine.store;
 
 import io.revmirror.engine.codec.MalformedDataException;
+import io.revmirror.engine.compress.CodedValue;
 import io.revmirror.engine.compress.TableRegistry;
 import io.revmirror.engine.compress.ValueEncoder;
 import io.revmirror.engine.memory.BlockAllocator;
-import io.revmirror.engine.memory.NativeMemory;
-import io.revmirror.engine.row.RowHashTable;
 import io.revmirror.engine.row.RowSlice;
-import io.revmirror.engine.row.RowVersion;
+import io.revmirror.engine.row.VersionRun;
 import io.revmirror.engine.tree.TreeLoader;
 import io.revmirror.engine.tree.TreeNode;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the entries of one chunk at a time into row versions and leaves, on one thread. */
 public final class ChunkImporter {
-  private static final byte[] EMPTY_INDEX_KEY = new byte[0];
-
-  /** Hash table insertions are deferred in batches, so that their cache misses overlap. */
-  private static final int HASH_BATCH_SIZE = 64;
-
   private final StateImporter owner;
   private final EngineMemory memory;
   private final BlockAllocator allocator = new BlockAllocator();
   private final BlockAllocator rowAllocator = new BlockAllocator();
   private final TreeLoader treeLoader = new TreeLoader(allocator);
-  private final long[] pendingHashes = new long[HASH_BATCH_SIZE];
-  private final long[] pendingVersions = new long[HASH_BATCH_SIZE];
+  private final VersionRun run = new VersionRun();
+  private final long[] hashes = new long[VersionRun.MAX_VERSION_COUNT];
+  private final long[] versions = new long[VersionRun.MAX_VERSION_COUNT];
   private final long[] tableReferences = new long[TableRegistry.MAX_TABLE_ID + 1];
   private final ValueEncoder encoder;
   private byte[] chunkBuffer = new byte[0];
-  private int pendingCount;
-  private long previousVersion;
+  private boolean hasRows;
+  private int lastRank;
   private long rowDigest;
   private long dataBytes;
 
@@ -54,33 +50,21 @@ public final class ChunkImporter {
     return chunkBuffer;
   }
 
-  /** Adds the row with {@code rank} in key order. */
+  /** Adds the row with {@code rank} in key order. The ranks of a chunk are consecutive. */
   public void addRow(RowSlice row, int rank) {
-    if (previousVersion != NativeMemory.NULL
-        && RowVersion.compareKey(previousVersion, row.buffer(), row.keyOffset(), row.keyLength())
-            >= 0) {
-      throw new MalformedDataException("the key of row " + rank + " is not above its predecessor");
-    }
     long keyHash = Digests.hashKey(row);
     long digestTerm = Digests.computeRowTerm(keyHash, row);
-    long version =
-        RowVersion.createVersion(
-            rowAllocator, row, row.encodeValue(encoder), digestTerm, rank, NativeMemory.NULL);
-    tableReferences[RowVersion.getTableId(version)]++;
-    previousVersion = version;
-    memory.rowIds().setNewestVersion(rank, version);
-    treeLoader.appendMember(EMPTY_INDEX_KEY, rank);
-
-    NativeMemory.putLong(owner.getKeyHashAddress(rank), keyHash);
+    owner.recordKeyHash(rank, keyHash);
     rowDigest += digestTerm;
     dataBytes += row.getDataBytes();
+    addVersion(row, row.encodeValue(encoder), digestTerm, rank);
+  }
 
-    pendingHashes[pendingCount] =
-        RowHashTable.hashKey(row.buffer(), row.keyOffset(), row.keyLength());
-    pendingVersions[pendingCount++] = version;
-    if (pendingCount == HASH_BATCH_SIZE) {
-      insertPendingVersions();
-    }
+  /** Like {@link #addRow}, for a coded snapshot. {@code digestTerm} matters for a wide value. */
+  public void addCodedRow(RowSlice row, CodedValue value, long digestTerm, int rank) {
+    memory.tables().requireDecodable(value);
+    dataBytes += row.keyLength() + value.getDecodedLength();
+    addVersion(row, value, digestTerm, rank);
   }
 
   /** Adds the next member, whose row has {@code rowRank} in key order. */
@@ -93,9 +77,11 @@ public final class ChunkImporter {
   }
 
   ImportedChunk finishChunk(int space) {
-    insertPendingVersions();
+    if (run.getVersionCount() > 0) {
+      linkRun();
+    }
     ImportedChunk chunk = new ImportedChunk(space, treeLoader.finishLeaves(), rowDigest, dataBytes);
-    previousVersion = NativeMemory.NULL;
+    hasRows = false;
     rowDigest = 0;
     dataBytes = 0;
     return chunk;
@@ -110,17 +96,34 @@ public final class ChunkImporter {
     }
   }
 
-  private void insertPendingVersions() {
-    RowHashTable hashTable = memory.hashTable();
-    int count = pendingCount;
-    pendingCount = 0;
-    for (int index = 0; index < count; index++) {
-      hashTable.prefetchSlot(pendingHashes[index]);
+  private void addVersion(RowSlice row, @Nullable CodedValue coded, long digestTerm, int rank) {
+    if (row.modRevision() > owner.getRevision()) {
+      throw new MalformedDataException(
+          "a row of the snapshot of revision %d has modRevision %d"
+              .formatted(owner.getRevision(), row.modRevision()));
     }
-    for (int index = 0; index < count; index++) {
-      if (!hashTable.tryLoadVersion(pendingHashes[index], pendingVersions[index])) {
-        throw new MalformedDataException("the snapshot's chunks repeat keys");
-      }
+    if (hasRows && run.compareLastKey(row) >= 0) {
+      throw new MalformedDataException("the key of row " + rank + " is not above its predecessor");
+    }
+    run.appendVersion(row, coded, digestTerm, rank);
+    tableReferences[coded == null ? TableRegistry.NO_TABLE : coded.getTableId()]++;
+    hasRows = true;
+    lastRank = rank;
+    if (run.isFull()) {
+      linkRun();
+    }
+  }
+
+  /** Takes each step for the whole run, so that cache misses overlap. */
+  private void linkRun() {
+    int count = run.getVersionCount();
+    int firstRank = lastRank + 1 - count;
+    run.hashKeys(hashes);
+    run.allocateVersions(rowAllocator, versions);
+    memory.rowIds().loadVersions(firstRank, versions, count);
+    treeLoader.appendRows(firstRank, count);
+    if (!memory.hashTable().tryLoadVersions(hashes, versions, count)) {
+      throw new MalformedDataException("the snapshot's chunks repeat keys");
     }
   }
 }

@@ -3,9 +3,12 @@ package io.revmirror.engine.store;
 import static io.revmirror.engine.memory.NativeMemory.NULL;
 
 import io.revmirror.engine.EngineView;
+import io.revmirror.engine.compress.CodedValue;
+import io.revmirror.engine.compress.StoredTables;
 import io.revmirror.engine.memory.NativeMemory;
 import io.revmirror.engine.memory.NativeRegions;
 import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.model.Limits;
 import io.revmirror.engine.model.Scope;
 import io.revmirror.engine.row.RowBuffer;
 import io.revmirror.engine.row.RowSlice;
@@ -13,8 +16,11 @@ import io.revmirror.engine.row.RowVersion;
 import io.revmirror.engine.tree.TreeCursor;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a view by rank, for a snapshot. Row ids differ between replicas, so index entries are
@@ -31,6 +37,12 @@ public final class StateExporter {
 
   /** Bounds how long a scan keeps its view from expiring. */
   private static final int ROWS_PER_ACCESS = 1024;
+
+  /** Receives a row, and its value as the engine stores it if that is coded. */
+  @FunctionalInterface
+  public interface CodedRowEncoder {
+    void encodeRow(RowSlice row, @Nullable CodedValue coded, long digestTerm);
+  }
 
   private final AbstractView view;
   private final EngineState state;
@@ -81,16 +93,62 @@ public final class StateExporter {
   /** Passes rows to {@code encoder}, which must neither block nor keep a slice. */
   public void exportRows(int fromRank, int rowCount, Consumer<RowSlice> encoder) {
     RowBuffer buffer = new RowBuffer(view.getTables());
-    view.runVoidAccess(
-        state,
-        () -> {
-          RowScanner scanner = openRowScanner(fromRank, rowCount);
-          for (long version = scanner.nextVersion();
-              version != NULL;
-              version = scanner.nextVersion()) {
-            encoder.accept(buffer.readVersion(version));
-          }
+    forEachVersion(
+        state.rowRoot(),
+        fromRank,
+        rowCount,
+        (_, version) -> encoder.accept(buffer.readVersion(version)));
+  }
+
+  /** Like {@link #exportRows}, with the coded values. Returns the digest of the decoded rows. */
+  public long exportCodedRows(int fromRank, int rowCount, CodedRowEncoder encoder) {
+    RowBuffer buffer = new RowBuffer(view.getTables());
+    long[] digest = {0};
+    forEachVersion(
+        state.rowRoot(),
+        fromRank,
+        rowCount,
+        (_, version) -> {
+          RowSlice row = buffer.readVersion(version);
+          long digestTerm = Digests.computeRowTerm(Digests.hashKey(row), row);
+          digest[0] += digestTerm;
+          encoder.encodeRow(row, buffer.readCodedValue(version), digestTerm);
         });
+    return digest[0];
+  }
+
+  /** Computes the digest of some members of an index. {@code onEntry} runs for each. */
+  public long computeMemberDigest(int indexId, int fromRank, int memberCount, Runnable onEntry) {
+    byte[] key = new byte[Limits.MAX_KEY_BYTES];
+    long[] digest = {0};
+    forEachVersion(
+        state.findIndexRoot(indexId),
+        fromRank,
+        memberCount,
+        (indexKey, version) -> {
+          long keyHash = Digests.hashBytes(key, 0, RowVersion.copyKeyTo(version, key));
+          digest[0] += Digests.computeMemberTerm(indexId, Digests.hashBytes(indexKey), keyHash);
+          onEntry.run();
+        });
+    return digest[0];
+  }
+
+  /**
+   * Returns the section for the coded rows, which have all been exported. The tables are captured
+   * only now, because a row may have been recoded with one that is newer than the view.
+   *
+   * @throws IllegalStateException if the sum of {@code digestsBySpace} is not the view's digest
+   */
+  public CodedSection createCodedSection(Map<Integer, Long> digestsBySpace) {
+    long digest = digestsBySpace.values().stream().mapToLong(Long::longValue).sum();
+    if (digest != state.digest()) {
+      throw new IllegalStateException(
+          "the entries of revision %d have digest %016x, expected %016x"
+              .formatted(state.revision(), digest, state.digest()));
+    }
+    // The access shows that the view still retained its tables when they were captured.
+    StoredTables tables = view.engine.getMemory().learner().captureTables();
+    return view.runAccess(state, () -> new CodedSection(tables, digestsBySpace));
   }
 
   /** Passes the index key and the row's rank of each member to {@code encoder}. */
@@ -138,7 +196,7 @@ public final class StateExporter {
     if (fromRank == 0) {
       NativeMemory.clearBytes(rankTable, getRankAddress(state.rowIdLimit()) - rankTable);
     }
-    RowScanner scanner = openRowScanner(fromRank, Integer.MAX_VALUE);
+    RowScanner scanner = openRowScanner(fromRank);
     int rank = fromRank;
     for (int totalBytes = 0; totalBytes < targetBytes && rank < endRank; rank++) {
       long version = scanner.nextVersion();
@@ -166,11 +224,26 @@ public final class StateExporter {
     return count;
   }
 
-  private RowScanner openRowScanner(int fromRank, int maxRows) {
+  /** Passes the index key and the row version of each member of a tree to {@code action}. */
+  private void forEachVersion(long root, int fromRank, int count, ObjLongConsumer<byte[]> action) {
+    view.runVoidAccess(
+        state,
+        () -> {
+          TreeCursor cursor = TreeCursor.openAtRank(root, fromRank);
+          RowScanner scanner = new RowScanner(view, state, cursor, state.revision(), count);
+          for (long version = scanner.nextVersion();
+              version != NULL;
+              version = scanner.nextVersion()) {
+            action.accept(scanner.getIndexKey(), version);
+          }
+        });
+  }
+
+  private RowScanner openRowScanner(int fromRank) {
     TreeCursor cursor =
         TreeCursor.openAtRank(state.rowRoot(), fromRank)
             .enablePrefetching(rankTable, Integer.BYTES);
-    return new RowScanner(view, state, cursor, state.revision(), maxRows);
+    return new RowScanner(view, state, cursor, state.revision(), Integer.MAX_VALUE);
   }
 
   private long getRankAddress(int rowId) {

@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds an engine from sorted chunks that arrive in any order, on any number of threads.
@@ -29,7 +30,9 @@ import java.util.function.IntUnaryOperator;
  */
 public final class StateImporter {
   private final EngineMemory memory;
+  private final long revision;
   private final int rowCount;
+  private final @Nullable CodedSection codedSection;
 
   /** An off-heap long array: by row id, the digest's hash of the row's key. */
   private final long keyHashTable;
@@ -43,12 +46,25 @@ public final class StateImporter {
 
   private boolean isEngineBuilt;
 
-  /** Creates an importer that trains symbol tables on the importing threads. */
-  public StateImporter(int rowCount, CompressionPolicy compression) {
+  /**
+   * Creates an importer that trains symbol tables on the importing threads.
+   *
+   * @param codedSection null unless the snapshot is coded, in which case no digest is computed
+   */
+  public StateImporter(
+      long revision,
+      int rowCount,
+      CompressionPolicy compression,
+      @Nullable CodedSection codedSection) {
+    this.revision = revision;
     this.rowCount = rowCount;
+    this.codedSection = codedSection;
     memory = EngineMemory.create(rowCount);
     memory.learner().setPolicy(compression, Runnable::run);
-    keyHashTable = NativeRegions.allocateRegion((long) rowCount * Long.BYTES);
+    if (codedSection != null) {
+      memory.learner().restoreTables(codedSection.tables());
+    }
+    keyHashTable = NativeRegions.allocateRegion(getKeyHashTableBytes());
   }
 
   /** Imports the entries that {@code decoder} adds. Thread-safe; a failure is final. */
@@ -61,7 +77,7 @@ public final class StateImporter {
       chunksByIndex.put(chunkIndex, chunk);
       if (space == Keys.ROW_SPACE) {
         importedRowCount.addAndGet(chunk.countEntries());
-      } else if (importedRowCount.get() == rowCount) {
+      } else if (codedSection == null && importedRowCount.get() == rowCount) {
         memberDigestsByChunk.put(chunkIndex, computeMemberDigest(chunk));
       }
     } finally {
@@ -77,7 +93,6 @@ public final class StateImporter {
    * @throws MalformedDataException if the entries do not have {@code expectedDigest}
    */
   public Engine buildEngine(
-      long revision,
       long historyHash,
       IndexCatalog catalog,
       long expectedDigest,
@@ -88,12 +103,12 @@ public final class StateImporter {
     var rows =
         new StateWriter.InitialRows(
             buildTree(Keys.ROW_SPACE),
-            chunksByIndex.values().stream().mapToLong(ImportedChunk::rowDigest).sum(),
+            computeDigest(Keys.ROW_SPACE),
             chunksByIndex.values().stream().mapToLong(ImportedChunk::dataBytes).sum());
     StateWriter writer = new StateWriter(memory, rows, catalog, revision, historyHash);
     IndexWriter indexes = writer.getIndexes();
     for (int indexId : indexes.getIndexIds()) {
-      indexes.setInitialTree(indexId, buildTree(indexId), computeIndexDigest(indexId));
+      indexes.setInitialTree(indexId, buildTree(indexId), computeDigest(indexId));
     }
     long digest = writer.getDigest();
     if (digest != expectedDigest) {
@@ -108,7 +123,7 @@ public final class StateImporter {
 
   /** Frees all that the engine has not taken over. Must be called exactly once, last. */
   public void freeMemory() {
-    NativeRegions.freeRegion(keyHashTable, (long) rowCount * Long.BYTES);
+    NativeRegions.freeRegion(keyHashTable, getKeyHashTableBytes());
     if (!isEngineBuilt) {
       mergeAllocators();
       memory.createReleaser().run();
@@ -120,7 +135,21 @@ public final class StateImporter {
     return rowCount;
   }
 
-  long getKeyHashAddress(int rowId) {
+  long getRevision() {
+    return revision;
+  }
+
+  void recordKeyHash(int rowId, long keyHash) {
+    if (codedSection == null) {
+      NativeMemory.putLong(getKeyHashAddress(rowId), keyHash);
+    }
+  }
+
+  private long getKeyHashTableBytes() {
+    return codedSection == null ? (long) rowCount * Long.BYTES : 0;
+  }
+
+  private long getKeyHashAddress(int rowId) {
     return keyHashTable + (long) rowId * Long.BYTES;
   }
 
@@ -153,11 +182,17 @@ public final class StateImporter {
     return new TreeLoader(memory.allocator()).buildTree(leaves, memory.rowIds());
   }
 
-  private long computeIndexDigest(int indexId) {
+  private long computeDigest(int space) {
+    if (codedSection != null) {
+      return codedSection.getDigest(space);
+    }
+    if (space == Keys.ROW_SPACE) {
+      return chunksByIndex.values().stream().mapToLong(ImportedChunk::rowDigest).sum();
+    }
     long digest = 0;
     for (Map.Entry<Integer, ImportedChunk> entry : chunksByIndex.entrySet()) {
       ImportedChunk chunk = entry.getValue();
-      if (chunk.space() == indexId) {
+      if (chunk.space() == space) {
         digest +=
             memberDigestsByChunk.computeIfAbsent(entry.getKey(), _ -> computeMemberDigest(chunk));
       }

@@ -12,16 +12,32 @@ public final class TreeLoader {
 
   private static final int CHILD_COUNT = TreeNode.MAX_CHILD_COUNT * 7 / 8;
   private static final long FIRST_EPOCH = 0;
+  private static final byte[] EMPTY_INDEX_KEY = new byte[0];
 
   private final NodeBuilder builder;
+  private byte[] lastIndexKey = EMPTY_INDEX_KEY;
   private LongStream.Builder leaves = LongStream.builder();
 
   public TreeLoader(BlockAllocator allocator) {
     builder = new NodeBuilder(allocator);
   }
 
+  /** Appends consecutive row ids as members with an empty index key. */
+  public void appendRows(int firstRowId, int count) {
+    for (int index = 0; index < count; index++) {
+      appendMember(EMPTY_INDEX_KEY, firstRowId + index);
+    }
+  }
+
+  /** Passing the same unmodified {@code indexKey} again saves comparing it. */
+  @SuppressWarnings("ReferenceEquality")
   public void appendMember(byte[] indexKey, int rowId) {
-    builder.appendMember(indexKey, 0, indexKey.length, rowId);
+    if (indexKey == lastIndexKey && builder.getMemberCount() > 0) {
+      builder.appendRowId(rowId);
+    } else {
+      builder.appendMember(indexKey, 0, indexKey.length, rowId);
+      lastIndexKey = indexKey;
+    }
     if (builder.getSizeBytes() >= LEAF_BYTES
         && builder.getMemberCount() >= TreeNode.MIN_MEMBERS_TO_SPLIT / 2) {
       leaves.add(builder.buildNode(0, FIRST_EPOCH));

@@ -42,7 +42,7 @@ public record EncodedSnapshot(SnapshotManifest manifest, List<byte[]> chunks) {
 
   /** Loads the chunks in parallel, starting with the index entries. */
   Engine loadEngine(CompressionPolicy compression) {
-    try (SnapshotLoader loader = new SnapshotLoader(manifest, compression)) {
+    try (SnapshotLoader loader = new SnapshotLoader(manifest, compression, null)) {
       IntStream.range(0, chunks.size())
           .map(index -> chunks.size() - 1 - index)
           .parallel()

@@ -5,12 +5,12 @@ import io.revmirror.engine.compress.CompressionPolicy;
 import io.revmirror.engine.snapshot.SnapshotLoader;
 import io.revmirror.engine.snapshot.SnapshotManifest;
 
-/** Loads a downloaded snapshot into a new engine for a mirror. */
+/** Loads a downloaded snapshot into a new engine. */
 public final class EngineSink implements SnapshotSink<Engine> {
   private final SnapshotLoader loader;
 
-  public EngineSink(SnapshotManifest manifest) {
-    loader = new SnapshotLoader(manifest, CompressionPolicy.DEFAULT);
+  public EngineSink(SnapshotManifest manifest, CompressionPolicy compression) {
+    loader = new SnapshotLoader(manifest, compression, null);
   }
 
   @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.revmirror.engine.Engine;
+import io.revmirror.engine.compress.CompressionPolicy;
 import io.revmirror.engine.snapshot.SnapshotManifest;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
@@ -194,7 +195,7 @@ class SnapshotTransferTest extends StorageTestBase {
             mirror.createEventLoop("loop"),
             mirror.createWorkerPool("worker", 1),
             options,
-            EngineSink::new)
+            manifest -> new EngineSink(manifest, CompressionPolicy.DEFAULT))
         .getResult();
   }
 

@@ -7,6 +7,7 @@ import static io.revmirror.systemtests.client.ClientFixture.readText;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.revmirror.client.BulkWriter;
 import io.revmirror.client.ChangeListener;
 import io.revmirror.client.CommitEvent;
 import io.revmirror.client.Mirror;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -250,6 +252,33 @@ class MirrorTest {
     bytes[12] ^= 1;
     Files.write(cacheFile, bytes);
     assertThat(restartAndGetSnapshotBytes(cacheDirectory, "third")).isPositive();
+  }
+
+  @Test
+  void valuesAreCompressedAfterADownloadAndACachedRestart() {
+    List<String> values =
+        IntStream.range(0, 8000)
+            .mapToObj(index -> ("member of group " + index).repeat(50))
+            .toList();
+    try (BulkWriter bulk = writer.openBulkWriter()) {
+      for (int index = 0; index < values.size(); index++) {
+        bulk.put(TEXT, "rows/" + (10_000 + index), values.get(index));
+      }
+    }
+    fixture.compactHistory();
+    Mirror plain = fixture.connectMirror(builder -> builder.compressValues(false));
+
+    for (boolean isCached : List.of(false, true)) {
+      try (Mirror mirror =
+          fixture.connectMirror(builder -> builder.cacheDirectory(directory.resolve("cache")))) {
+        assertThat(mirror.read(view -> view.find(TEXT.selectPrefix("rows/"))).value())
+            .extracting(Row::value)
+            .isEqualTo(values);
+        assertThat(mirror.getStatistics().snapshotBytes() == 0).isEqualTo(isCached);
+        assertThat(mirror.getStatistics().memoryBytes())
+            .isLessThan(plain.getStatistics().memoryBytes());
+      }
+    }
   }
 
   @Test

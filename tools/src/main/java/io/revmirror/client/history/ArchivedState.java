@@ -9,6 +9,7 @@ import io.revmirror.engine.EngineView;
 import io.revmirror.engine.disk.LocalDisk;
 import io.revmirror.engine.disk.SnapshotFileWriter;
 import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.snapshot.SnapshotWriter;
 import io.revmirror.protocol.read.SkippedRange;
 import io.revmirror.protocol.snapshot.BackupAttachment;
 import java.nio.file.Path;
@@ -67,12 +68,11 @@ public final class ArchivedState implements AutoCloseable {
     Futures.joinFuture(
         SnapshotFileWriter.writeView(
             () -> SnapshotFileWriter.createUnlocked(new LocalDisk(), backupFile),
-            view,
+            () -> new SnapshotWriter(view),
             catalog.clusterId(),
             new BackupAttachment(catalog.revocations(), skippedRanges).encode(),
             ForkJoinPool.commonPool(),
-            ForkJoinPool.getCommonPoolParallelism(),
-            () -> false));
+            ForkJoinPool.getCommonPoolParallelism()));
   }
 
   @Override

@@ -18,6 +18,7 @@ import io.revmirror.client.internal.codec.jackson2.Jackson2Binding;
 import io.revmirror.client.internal.codec.jackson3.Jackson3Binding;
 import io.revmirror.client.internal.sync.LoadOptions;
 import io.revmirror.client.internal.sync.RetainedState;
+import io.revmirror.engine.compress.CompressionPolicy;
 import io.revmirror.engine.model.Scope;
 import io.revmirror.engine.snapshot.ZstdLibrary;
 import io.revmirror.protocol.Endpoint;
@@ -31,10 +32,12 @@ import org.jspecify.annotations.Nullable;
 /** Creates clients, tables and codecs. */
 public final class DefaultClientProvider implements ClientProvider {
   private final @Nullable Environment environment;
+  private final CompressionPolicy compression;
 
   /** Gives each client a system environment of its own. */
   public DefaultClientProvider() {
     environment = null;
+    compression = CompressionPolicy.DEFAULT;
   }
 
   /**
@@ -42,7 +45,13 @@ public final class DefaultClientProvider implements ClientProvider {
    * environment}, and its network replaces the TLS setting.
    */
   public DefaultClientProvider(Environment environment) {
+    this(environment, CompressionPolicy.DEFAULT);
+  }
+
+  /** Also replaces the policy of mirrors that compress, so that a small data set is compressed. */
+  public DefaultClientProvider(Environment environment, CompressionPolicy compression) {
     this.environment = environment;
+    this.compression = compression;
   }
 
   @Override
@@ -55,11 +64,17 @@ public final class DefaultClientProvider implements ClientProvider {
       Settings settings,
       Scope scope,
       @Nullable Path cacheDirectory,
-      @Nullable Endpoint peerEndpoint) {
+      @Nullable Endpoint peerEndpoint,
+      boolean compressesValues) {
     ZstdLibrary.requireLoaded();
     return new DefaultMirror(
         createContextFactory(settings),
-        new RetainedState(new LoadOptions(scope, cacheDirectory, peerEndpoint)),
+        new RetainedState(
+            new LoadOptions(
+                scope,
+                cacheDirectory,
+                peerEndpoint,
+                compressesValues ? compression : CompressionPolicy.NONE)),
         settings.executor() == null ? BurstExecutor.ofPlatformThreads("revmirror-listener") : null);
   }
 

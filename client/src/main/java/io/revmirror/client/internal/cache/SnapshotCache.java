@@ -9,6 +9,7 @@ import io.revmirror.engine.disk.DiskTasks;
 import io.revmirror.engine.disk.SnapshotFile;
 import io.revmirror.engine.disk.SnapshotFileWriter;
 import io.revmirror.engine.model.Scope;
+import io.revmirror.engine.snapshot.SnapshotWriter;
 import io.revmirror.protocol.runtime.Environment;
 import java.io.Closeable;
 import java.io.IOException;
@@ -38,14 +39,21 @@ public final class SnapshotCache {
   private final Path directory;
   private final Path path;
   private final Scope scope;
+  private final CompressionPolicy compression;
   private final Executor workers;
   private final int parallelism;
   private final Environment environment;
   private volatile long lastProgressNanos;
 
   public SnapshotCache(
-      Environment environment, Path directory, Scope scope, Executor workers, int parallelism) {
+      Environment environment,
+      Path directory,
+      Scope scope,
+      CompressionPolicy compression,
+      Executor workers,
+      int parallelism) {
     this.scope = scope;
+    this.compression = compression;
     this.environment = environment;
     this.disk = environment.getDisk();
     this.directory = directory;
@@ -104,12 +112,11 @@ public final class SnapshotCache {
   CompletableFuture<Void> writeView(EngineView view, UUID clusterId, ThrottledExecutor executor) {
     return SnapshotFileWriter.writeView(
         () -> new SnapshotFileWriter(disk, path, SnapshotFileWriter.LARGE_SYNC_INTERVAL_BYTES),
-        view,
+        () -> SnapshotWriter.createCoded(view, executor::isLimited),
         clusterId,
         encodeScope(scope),
         executor,
-        parallelism,
-        executor::isLimited);
+        parallelism);
   }
 
   private void recordProgress() {
@@ -126,7 +133,7 @@ public final class SnapshotCache {
   }
 
   private CompletableFuture<Engine> loadFile(Set<UUID> clusterIds) {
-    return DiskTasks.submitTask(workers, () -> SnapshotFile.open(disk, path))
+    return DiskTasks.submitTask(workers, () -> SnapshotFile.openCache(disk, path))
         .thenCompose(
             file -> loadEngine(file, clusterIds).whenComplete((_, _) -> closeResource(file)));
   }
@@ -138,7 +145,7 @@ public final class SnapshotCache {
           new IOException("it belongs to cluster " + cachedClusterId + ", not " + clusterIds));
     }
     return Arrays.equals(file.getManifest().attachment(), encodeScope(scope))
-        ? file.loadEngine(workers, parallelism, CompressionPolicy.DEFAULT)
+        ? file.loadEngine(workers, parallelism, compression)
         : CompletableFuture.failedFuture(
             new IOException("it was written by a mirror of other keyspaces"));
   }

@@ -50,6 +50,7 @@ final class EngineLoader {
   private final ClientContext context;
   private final ClusterConnections cluster;
   private final Scope scope;
+  private final CompressionPolicy compression;
   private final WorkerPool workers;
   private final @Nullable SnapshotCache cache;
   private final @Nullable CacheWriter cacheWriter;
@@ -63,6 +64,7 @@ final class EngineLoader {
     LoadOptions options = state.options;
     finishedDownloadBytes = state.finishedDownloadBytes;
     scope = options.scope();
+    compression = options.compression();
     this.context = context;
     this.cluster = cluster;
     Environment environment = context.getEnvironment();
@@ -82,7 +84,8 @@ final class EngineLoader {
     cache =
         cacheDirectory == null
             ? null
-            : new SnapshotCache(environment, cacheDirectory, scope, workers, workerCount);
+            : new SnapshotCache(
+                environment, cacheDirectory, scope, compression, workers, workerCount);
     cacheWriter =
         cacheDirectory == null || cache == null
             ? null
@@ -109,7 +112,7 @@ final class EngineLoader {
 
   /** Keeps compressing the values of a loaded engine, with tables trained on the workers. */
   void compressValues(Engine engine) {
-    engine.compressValues(CompressionPolicy.DEFAULT, workers);
+    engine.compressValues(compression, workers);
   }
 
   void cacheBatches(List<ChangeBatch> batches) {
@@ -219,8 +222,9 @@ final class EngineLoader {
             0,
             peers == null ? 0 : peers.getPort(),
             scope);
+    SnapshotSink.Factory<Engine> engineFactory = manifest -> new EngineSink(manifest, compression);
     SnapshotSink.Factory<Engine> sinkFactory =
-        peers == null ? EngineSink::new : peers.shareChunks(EngineSink::new);
+        peers == null ? engineFactory : peers.shareChunks(engineFactory);
     SnapshotDownload<Engine> started =
         SnapshotDownload.start(
             context.getEnvironment(), context.getLoop(), workers, options, sinkFactory);

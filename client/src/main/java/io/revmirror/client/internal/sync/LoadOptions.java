@@ -1,5 +1,6 @@
 package io.revmirror.client.internal.sync;
 
+import io.revmirror.engine.compress.CompressionPolicy;
 import io.revmirror.engine.model.Scope;
 import io.revmirror.protocol.Endpoint;
 import java.nio.file.Path;
@@ -12,4 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param peerEndpoint the address on which chunks are served to other mirrors, or null for none
  */
 public record LoadOptions(
-    Scope scope, @Nullable Path cacheDirectory, @Nullable Endpoint peerEndpoint) {}
+    Scope scope,
+    @Nullable Path cacheDirectory,
+    @Nullable Endpoint peerEndpoint,
+    CompressionPolicy compression) {}

@@ -3,6 +3,7 @@ package io.revmirror.client.internal.sync;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.client.internal.ScriptedCluster;
+import io.revmirror.engine.compress.CompressionPolicy;
 import io.revmirror.engine.disk.Disk;
 import io.revmirror.engine.model.Scope;
 import java.io.IOException;
@@ -24,7 +25,8 @@ class CacheDeletionTest {
         new MirrorSync(
             cluster.context,
             cluster.connections,
-            new RetainedState(new LoadOptions(Scope.ALL, CACHE_DIRECTORY, null)));
+            new RetainedState(
+                new LoadOptions(Scope.ALL, CACHE_DIRECTORY, null, CompressionPolicy.DEFAULT)));
     cluster.commitRow();
     cluster.startClient();
     assertCacheIsComplete();

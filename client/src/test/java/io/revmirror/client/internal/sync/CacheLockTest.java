@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.revmirror.client.internal.ScriptedCluster;
+import io.revmirror.engine.compress.CompressionPolicy;
 import io.revmirror.engine.model.Scope;
 import io.revmirror.testkit.SimulatedProcess;
 import java.nio.file.Path;
@@ -24,7 +25,8 @@ class CacheLockTest {
         new MirrorSync(
             cluster.context,
             cluster.connections,
-            new RetainedState(new LoadOptions(Scope.ALL, CACHE_DIRECTORY, null)));
+            new RetainedState(
+                new LoadOptions(Scope.ALL, CACHE_DIRECTORY, null, CompressionPolicy.DEFAULT)));
     cluster.commitRow();
     cluster.startClient();
     assertThatIOException().isThrownBy(() -> process.getDisk().acquireLock(LOCK_PATH));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.revmirror.client.MirrorState;
 import io.revmirror.client.internal.ScriptedCluster;
 import io.revmirror.client.internal.ScriptedNode;
+import io.revmirror.engine.compress.CompressionPolicy;
 import io.revmirror.engine.model.Scope;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
@@ -27,7 +28,7 @@ class MirrorIsolationTest {
       new MirrorSync(
           cluster.context,
           cluster.connections,
-          new RetainedState(new LoadOptions(Scope.ALL, null, null)));
+          new RetainedState(new LoadOptions(Scope.ALL, null, null, CompressionPolicy.DEFAULT)));
 
   @BeforeEach
   void startMirror() {

@@ -11,6 +11,7 @@ import io.revmirror.client.internal.ScriptedCluster;
 import io.revmirror.client.internal.ScriptedNode;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.compress.CompressionPolicy;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.Scope;
 import io.revmirror.protocol.ErrorCode;
@@ -34,7 +35,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class MirrorSyncTest implements BatchSubscriber {
   @AutoClose private final ScriptedCluster cluster = new ScriptedCluster(3);
-  private final RetainedState state = new RetainedState(new LoadOptions(Scope.ALL, null, null));
+  private final RetainedState state =
+      new RetainedState(new LoadOptions(Scope.ALL, null, null, CompressionPolicy.DEFAULT));
   private final MirrorSync sync = new MirrorSync(cluster.context, cluster.connections, state);
   private final List<String> events = new ArrayList<>();
 

@@ -7,6 +7,7 @@ import io.revmirror.client.MirrorBuilder;
 import io.revmirror.client.RevisionFloor;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.internal.api.DefaultClientProvider;
+import io.revmirror.engine.compress.CompressionPolicy;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.security.TlsConfig;
 import io.revmirror.systemtests.faults.history.Event;
@@ -156,7 +157,7 @@ final class JavaWorkload implements Workload {
     return builder
         .endpoints(config.endpoints())
         .clientName(config.name())
-        .provider(new DefaultClientProvider(environment))
+        .provider(new DefaultClientProvider(environment, new CompressionPolicy(4096)))
         .commitTimeout(Event.Attempt.TIMEOUT);
   }
 }

@@ -12,6 +12,7 @@ import io.revmirror.client.UnavailableException;
 import io.revmirror.client.View;
 import io.revmirror.client.internal.UnboundedExecutor;
 import io.revmirror.client.internal.api.DefaultClientProvider;
+import io.revmirror.engine.compress.CompressionPolicy;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.runtime.EventLoop;
@@ -166,7 +167,7 @@ final class Application {
     return builder
         .endpoints(endpoints)
         .clientName(process.getHost())
-        .provider(new DefaultClientProvider(process))
+        .provider(new DefaultClientProvider(process, new CompressionPolicy(256)))
         .revisionFloor(floor)
         .executor(executor);
   }
