@@ -194,7 +194,7 @@ public final class Subscription {
   /** Resumes if the subscriber lacks {@code urgentRevision}, or an available one that it awaits. */
   void resumeIfAwaited(long urgentRevision) {
     long sentRevision = getSentRevision();
-    if (revision < urgentRevision
+    if ((revision < urgentRevision && !allowsLongCoalescing())
         || sentRevision < ownRevision
         || findDemandAfter(sentRevision) <= feed.getRevision()) {
       resume();
@@ -232,8 +232,11 @@ public final class Subscription {
   }
 
   private boolean allowsReaderInterval(long nowNanos) {
+    return nowNanos - previousOwnCommitNanos >= WRITER_TIMEOUT_NANOS && allowsLongCoalescing();
+  }
+
+  private boolean allowsLongCoalescing() {
     return subscriber.isDominatedByWakeUps()
-        && nowNanos - previousOwnCommitNanos >= WRITER_TIMEOUT_NANOS
         && feed.getAppendedBytes() - resumedBytes < feed.getMaxCoalescedBytes();
   }
 

@@ -110,6 +110,23 @@ class ScopedStreamTest extends StorageTestBase {
   }
 
   @Test
+  void largeBatchOfOtherKeysDoesNotEndTheCoalescing() throws IOException {
+    restartWithDefaultConfig();
+    subscribe(5, Subscribe.Mode.REPLICA);
+    node.commitThrough(29);
+
+    feed.appendBatch(
+        new ChangeBatchBuilder(29, history.getHistoryHash(29))
+            .beginCommit(new TransactionId(SESSION_ID, 1))
+            .putRow(Keys.fromString("other"), new byte[64 << 10], 30, 1)
+            .endCommit()
+            .build());
+    scheduler.runForMillis(10);
+
+    assertThat(connection.getSentBatches().getLast().getRevision()).isLessThan(29);
+  }
+
+  @Test
   void compressedFramesHoldTheSameChain() throws IOException {
     restartWithDefaultConfig();
 
