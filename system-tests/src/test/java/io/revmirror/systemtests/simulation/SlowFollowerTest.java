@@ -138,7 +138,7 @@ class SlowFollowerTest {
       fleet.scheduler.schedule(step * NOISE_INTERVAL_NANOS, this::delayRandomFollower);
     }
     fleet.runInterval(15);
-    List<Message> sentMessages = recordMessagesOfFirstMirror();
+    List<Message> sentMessages = recordMessages(fleet.members.getFirst());
 
     fleet.runInterval(15);
 
@@ -150,13 +150,31 @@ class SlowFollowerTest {
   @Test
   void mirrorQueuesOneRoundOfDelayProbesWhileTheLeaderStalls() {
     fleet.runInterval(2);
-    List<Message> sentMessages = recordMessagesOfFirstMirror();
+    List<Message> sentMessages = recordMessages(fleet.members.getFirst());
     int leaderId = IntStream.rangeClosed(1, 5).filter(id -> fleet.getNode(id).isLeader()).sum();
 
     fleet.getNodeMachine(leaderId).getProcess().pauseFor(SECONDS.toNanos(1));
     fleet.scheduler.runFor(MILLISECONDS.toNanos(370));
 
     assertThat(sentMessages).filteredOn(DelayProbe.class::isInstance).hasSize(4);
+  }
+
+  @Test
+  void mirrorThatOnlyReadsLeavesASlowFollowerWithoutExtraRounds() {
+    SimulatedFleet.Member reader =
+        fleet.startMirror(new Machine("reader", fleet.scheduler, fleet.network));
+    fleet.scheduler.runFor(SECONDS.toNanos(17));
+    int nodeId = reader.mirror().getStatistics().sourceNodeId();
+    List<Message> sentMessages = recordMessages(reader);
+
+    Degradation.OUTPUT_DELAY.degradeMachine(fleet.getNodeMachine(nodeId), FAULT_DURATION_NANOS);
+    fleet.runInterval(7);
+
+    assertThat(reader.mirror().getStatistics().sourceNodeId())
+        .isIn(fleet.getFollowerIds())
+        .isNotEqualTo(nodeId);
+    // One round a second, and the heartbeats to the leader.
+    assertThat(sentMessages).filteredOn(DelayProbe.class::isInstance).hasSizeLessThan(7 * 6);
   }
 
   @Test
@@ -209,11 +227,9 @@ class SlowFollowerTest {
         NOISE_INTERVAL_NANOS);
   }
 
-  private List<Message> recordMessagesOfFirstMirror() {
+  private static List<Message> recordMessages(SimulatedFleet.Member member) {
     List<Message> sentMessages = new ArrayList<>();
-    fleet
-        .members
-        .getFirst()
+    member
         .machine()
         .getProcess()
         .setSendInterceptor(

@@ -59,6 +59,9 @@ public final class ClusterConnections {
   private static final long DISCOVERY_TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
   private static final int KEEPALIVE_INTERVAL_TICKS = 10;
 
+  /** With the leader, a source and an alternative to it, another node's return is not urgent. */
+  private static final int MIN_RELAXED_LINK_COUNT = 3;
+
   /** How long after the first answer a silent endpoint counts as unreachable. */
   private static final int SELECTION_TIMEOUT_TICKS = 20;
 
@@ -261,6 +264,7 @@ public final class ClusterConnections {
   /** Connects to the replicas that the client does not use, too, and stays connected a while. */
   public void connectAllNodes() {
     context.checkLoopThread();
+    allLinks.forEach(NodeLink::shortenBackoff);
     replicaSelector.suspendParking(discoveredLinks.values());
   }
 
@@ -422,7 +426,11 @@ public final class ClusterConnections {
       replicaSelector.parkUnneededLinks(
           discoveredLinks.values().stream().filter(NodeLink::isReplica).toList(), connectedLinks);
     }
+    boolean hasSpareNodes = leader != null && connectedLinks.size() >= MIN_RELAXED_LINK_COUNT;
     for (NodeLink link : allLinks) {
+      if (!hasSpareNodes) {
+        link.shortenBackoff();
+      }
       link.dialIfDue();
     }
     if (++tickCount % KEEPALIVE_INTERVAL_TICKS == 0) {

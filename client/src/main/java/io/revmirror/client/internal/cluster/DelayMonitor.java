@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * doubt. No probe uses the connection of a stream, whose backlog may be the client's own fault.
  *
  * <p>On a saturated host the doubt never ends, and probes and moves add to the load that causes it.
- * So both have a budget, which a single fault does not exhaust. See journal/wide-fleet.md.
+ * So both have a budget, which a single fault does not exhaust. A mirror that only reads has no
+ * extra rounds, because no caller waits for its node. See journal/wide-fleet.md.
  */
 public final class DelayMonitor {
   private static final int TICKS_PER_SLOT = 2;
@@ -74,6 +75,10 @@ public final class DelayMonitor {
   private final TokenBucket moves;
   private boolean isRoundRequested;
   private boolean hasNewSamples;
+
+  /** Whether a caller has waited since the last extra round, or a replica is unmeasured. */
+  private boolean isExtraRoundPermitted;
+
   private long tickCount;
   private long idleSlots = IDLE_TIMEOUT_SLOTS;
   private long slotsUntilRound;
@@ -109,6 +114,11 @@ public final class DelayMonitor {
     if (latencyNanos > CUTOFF_FACTOR * medianNanos + TIMER_MARGIN_NANOS) {
       requestRound();
     }
+  }
+
+  /** Records that a caller waits for the node, which permits one extra round. */
+  public void recordWait() {
+    isExtraRoundPermitted = true;
   }
 
   public void requestRound() {
@@ -164,12 +174,20 @@ public final class DelayMonitor {
             || context.hasPassed(unansweredRound.startNanos + MAX_ROUND_WAIT_NANOS))
         && cluster.getLeader() != null
         && currentNode.get().isPresent()
-        && (slotsUntilRound <= 0 || extraRounds.tryTakeToken(0, context.getNanoTime()))) {
+        && (slotsUntilRound <= 0 || tryClaimExtraRound())) {
       isRoundRequested = false;
       slotsUntilRound = ROUTINE_INTERVAL_SLOTS;
       long delayNanos = context.getEnvironment().getRandom().nextLong(ClientContext.TICK_NANOS);
       context.getLoop().schedule(delayNanos, this::startRound);
     }
+  }
+
+  private boolean tryClaimExtraRound() {
+    if (!isExtraRoundPermitted || !extraRounds.tryTakeToken(0, context.getNanoTime())) {
+      return false;
+    }
+    isExtraRoundPermitted = false;
+    return true;
   }
 
   private void startRound() {
@@ -209,6 +227,8 @@ public final class DelayMonitor {
           || !(link.isSlow() || round.roundTripsNanos.containsKey(link))) {
         requestRound();
       }
+      // Even a mirror that only reads should soon relieve the voters.
+      isExtraRoundPermitted |= link.isReplica() && !link.getRoundTrips().isFull();
     }
     List<NodeLink> links =
         round.links.stream().filter(link -> link.getRoundTrips().isFull()).toList();

@@ -49,6 +49,9 @@ public final class NodeLink implements RpcListener {
   private static final long HANDSHAKE_TIMEOUT_NANOS = SECONDS.toNanos(3);
   private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(400);
 
+  /** Applies to a node that the client does not need, which a whole fleet keeps dialing. */
+  private static final long MAX_RELAXED_BACKOFF_NANOS = 4 * MAX_BACKOFF_NANOS;
+
   private static final long MAX_REDIAL_INTERVAL_NANOS = SECONDS.toNanos(10);
 
   /** How long this link may lack a topology that another connection has delivered. */
@@ -118,6 +121,10 @@ public final class NodeLink implements RpcListener {
   private boolean hasLoggedDenial;
   private long backoffNanos;
   private long nextDialNanos;
+
+  /** The part of the back-off after a failed dial that {@link #shortenBackoff} removes. */
+  private long extraBackoffNanos;
+
   private OptionalLong suspectedNanos = OptionalLong.empty();
   private OptionalLong topologyDeadlineNanos = OptionalLong.empty();
 
@@ -386,9 +393,17 @@ public final class NodeLink implements RpcListener {
     return isUnresponsive && !isSilent();
   }
 
+  /** Limits the current back-off to that of a node which the client may need. */
+  void shortenBackoff() {
+    extraBackoffNanos = 0;
+  }
+
   void dialIfDue() {
-    if (needsNewConnection() && !isDialing && context.hasPassed(nextDialNanos)) {
+    if (needsNewConnection()
+        && !isDialing
+        && context.hasPassed(nextDialNanos + extraBackoffNanos)) {
       isDialing = true;
+      extraBackoffNanos = 0;
       Optional<CertificateStatus> certificate = getCertificate();
       Futures.handleReply(
           openConnection(null, this),
@@ -489,6 +504,7 @@ public final class NodeLink implements RpcListener {
     isUnresponsive = false;
     lastFailure = null;
     backoffNanos = 0;
+    extraBackoffNanos = 0;
     hasLoggedDenial = false;
     changeHandler.run();
   }
@@ -508,8 +524,10 @@ public final class NodeLink implements RpcListener {
       LOGGER.warn("Cannot connect to {}: {}", endpoint, failure.getMessage());
     }
     lastFailure = failure;
-    backoffNanos = Math.clamp(2 * backoffNanos, ClientContext.TICK_NANOS, MAX_BACKOFF_NANOS);
-    nextDialNanos = context.getNanoTime() + backoffNanos;
+    backoffNanos =
+        Math.clamp(2 * backoffNanos, ClientContext.TICK_NANOS, MAX_RELAXED_BACKOFF_NANOS);
+    nextDialNanos = context.getNanoTime() + Math.min(backoffNanos, MAX_BACKOFF_NANOS);
+    extraBackoffNanos = Math.max(0, backoffNanos - MAX_BACKOFF_NANOS);
     changeHandler.run();
   }
 }

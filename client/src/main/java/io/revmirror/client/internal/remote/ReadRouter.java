@@ -164,6 +164,7 @@ final class ReadRouter {
     }
 
     void advance() {
+      delayMonitor.recordWait();
       delayMonitor.recordRead(context.getNanoTime() - startNanos);
       RevmirrorException mismatch = cluster.findHistoryMismatch();
       if (mismatch != null) {

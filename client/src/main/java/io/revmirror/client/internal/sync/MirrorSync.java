@@ -144,6 +144,7 @@ public final class MirrorSync implements Replica.Observer, Subscriber, StreamedO
   @Override
   public void onCommitExpected(CompletableFuture<Boolean> arrival) {
     context.checkLoopThread();
+    subscription.getDelayMonitor().recordWait();
     hedger.watchCommit(arrival);
   }
 

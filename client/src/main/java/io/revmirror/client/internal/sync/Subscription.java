@@ -104,6 +104,7 @@ final class Subscription implements RpcListener {
 
   /** Returns the sequence of a probe that is sent after this call. */
   long requestProbe() {
+    delayMonitor.recordWait();
     return prober.requestProbe();
   }
 
