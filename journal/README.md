@@ -28,6 +28,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [change-types](change-types.md): Deletes that find no row get their own change types, which are decoded now and written once no 0.5.0 mirror is served.
 - [schema-validation](schema-validation.md): A JSON Schema library inside a counted budget, and the check of existing rows on published views.
 - [expiry](expiry.md): The leader deletes the due rows of an index by the time that a majority's clocks have shown.
+- [leases](leases.md): A lease is attached to a row version in a table beside the engine, its changes are commits, and only the leader has timers.
 - [prefix-catalog](prefix-catalog.md): Keyspaces and schemas live in the engine's catalog, encoded as an index definition that 0.5.0 ignores.
 - [checkpoints](checkpoints.md): Pace checkpoints and sync them in small steps; downloads retain the history that follows them.
 - [snapshot-format](snapshot-format.md): Use independent zstd chunks that load in parallel, and store each index member as its row's rank.

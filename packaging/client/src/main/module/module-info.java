@@ -45,6 +45,8 @@ module io.revmirror.client {
       io.revmirror.tools;
   exports io.revmirror.engine.extract to
       io.revmirror.tools;
+  exports io.revmirror.engine.lease to
+      io.revmirror.tools;
   exports io.revmirror.engine.row to
       io.revmirror.tools;
   exports io.revmirror.engine.store to

@@ -65,6 +65,7 @@ public final class EtcdServer implements AutoCloseable {
             .toList();
     UnaryResponder responder = new UnaryResponder(store);
     MonotonicRevision revisions = new MonotonicRevision(store);
+    KvService kv = new KvService(store, revisions, responder, readers, environment);
     RequestMeter requestMeter =
         new RequestMeter(
             store.getMemoryBudget(), () -> Caller.getCurrent().clientId(), CALL_OVERHEAD_BYTES);
@@ -82,9 +83,8 @@ public final class EtcdServer implements AutoCloseable {
             .intercept(requestMeter)
             .intercept(new CallerInterceptor(store))
             .intercept(transport)
-            .addService(
-                RequestMarshaller.wrapService(
-                    new KvService(store, revisions, responder, readers, environment)))
+            .addService(RequestMarshaller.wrapService(kv))
+            .addService(RequestMarshaller.wrapService(kv.createLeaseService()))
             .addService(
                 RequestMarshaller.wrapService(new WatchService(store, revisions, watchLoops)))
             .addService(

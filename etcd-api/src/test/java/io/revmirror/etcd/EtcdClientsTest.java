@@ -65,8 +65,48 @@ class EtcdClientsTest {
         .anyMatch(line -> line.contains("http://" + address));
     assertThat(runEtcdctl("endpoint status")).contains("3.5.");
     assertThat(runEtcdctl("endpoint health")).contains("is healthy");
-    assertThat(runEtcdctl("lease grant 10")).contains("Unimplemented", "LeaseGrant");
     assertThat(runEtcdctl("user list")).contains("Unimplemented", "UserList");
+  }
+
+  @Test
+  void servesTheLeasesOfEtcdctl() throws IOException {
+    String leaseId = runEtcdctl("lease grant 600").split(" ", -1)[1];
+    assertThat(runEtcdctl("put leased/a x --lease " + leaseId)).isEqualTo("OK\n");
+    assertThat(runEtcdctl("lease list")).contains(leaseId);
+    assertThat(runEtcdctl("lease timetolive --keys " + leaseId))
+        .contains("TTL(600s)", "[leased/a]");
+    assertThat(runEtcdctl("lease keep-alive --once " + leaseId))
+        .contains("keepalived with TTL(600)");
+    assertThat(runEtcdctl("lease revoke " + leaseId)).contains("revoked");
+    assertThat(runEtcdctl("get leased/a")).isEmpty();
+    assertThat(runEtcdctl("lease timetolive " + leaseId)).contains("already expired");
+  }
+
+  @Test
+  void lockAndElectionPassToTheNextProcess() throws Exception {
+    Process holder = startEtcdctl("lock --ttl 2 job");
+    Process leader = startEtcdctl("elect seat first");
+    try {
+      String lockKey = holder.inputReader(UTF_8).readLine();
+      String seatKey = leader.inputReader(UTF_8).readLine();
+      assertThat(runEtcdctl("get --prefix --keys-only job/")).isEqualTo(lockKey + "\n\n");
+      assertThat(runEtcdctl("get --print-value-only " + seatKey)).isEqualTo("first\n");
+
+      holder.destroyForcibly(); // Only the expiry of its lease releases the lock.
+      assertThat(runEtcdctl("lock job echo acquired")).isEqualTo("acquired\n");
+
+      Process successor = startEtcdctl("elect seat second");
+      leader.destroy();
+      try {
+        assertThat(successor.inputReader(UTF_8).lines().limit(2)).endsWith("second");
+        assertThat(runEtcdctl("get " + seatKey)).isEmpty();
+      } finally {
+        successor.destroyForcibly();
+      }
+    } finally {
+      holder.destroyForcibly();
+      leader.destroyForcibly();
+    }
   }
 
   @Test
@@ -112,8 +152,11 @@ class EtcdClientsTest {
       assertThat(client.getClusterClient().listMember().join().getMembers()).hasSize(3);
       assertThat(client.getMaintenanceClient().statusMember("http://" + address).join().getLeader())
           .isEqualTo(cluster.getStore().waitUntilReady());
-      assertThatThrownBy(client.getLeaseClient().grant(10)::join)
-          .hasMessageContaining("LeaseGrant");
+      long leaseId = client.getLeaseClient().grant(600).join().getID();
+      assertThat(client.getLeaseClient().keepAliveOnce(leaseId).join().getTTL()).isEqualTo(600);
+      client.getLeaseClient().revoke(leaseId).join();
+      assertThatThrownBy(client.getLeaseClient().keepAliveOnce(leaseId)::join)
+          .hasMessageContaining("lease not found");
     }
   }
 
@@ -134,9 +177,15 @@ class EtcdClientsTest {
   }
 
   private static String runEtcdctl(String arguments, String input) throws IOException {
-    return Programs.runProgram(
-        List.of(
-            ("etcdctl --command-timeout=50s --endpoints " + address + " " + arguments).split(" ")),
-        input);
+    return Programs.runProgram(createEtcdctlCommand(arguments), input);
+  }
+
+  private static Process startEtcdctl(String arguments) throws IOException {
+    return Programs.createProcess(createEtcdctlCommand(arguments)).start();
+  }
+
+  private static List<String> createEtcdctlCommand(String arguments) {
+    return List.of(
+        ("etcdctl --command-timeout=50s --endpoints " + address + " " + arguments).split(" "));
   }
 }

@@ -6,8 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
 import io.grpc.ManagedChannelBuilder;
+import io.grpc.Status;
+import io.grpc.StatusException;
 import io.grpc.stub.StreamObserver;
 import io.revmirror.etcd.api.KVGrpc;
+import io.revmirror.etcd.api.LeaseGrpc;
+import io.revmirror.etcd.api.LeaseKeepAliveRequest;
+import io.revmirror.etcd.api.LeaseKeepAliveResponse;
 import io.revmirror.etcd.api.PutRequest;
 import io.revmirror.etcd.api.RangeRequest;
 import io.revmirror.etcd.api.WatchCreateRequest;
@@ -15,6 +20,8 @@ import io.revmirror.etcd.api.WatchGrpc;
 import io.revmirror.etcd.api.WatchRequest;
 import io.revmirror.etcd.api.WatchResponse;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 
@@ -57,6 +64,31 @@ final class EtcdConnection implements AutoCloseable {
 
   KVGrpc.KVBlockingStub getKv() {
     return KVGrpc.newBlockingStub(channel).withDeadlineAfter(Duration.ofMinutes(1));
+  }
+
+  LeaseGrpc.LeaseBlockingStub getLeases() {
+    return LeaseGrpc.newBlockingStub(channel).withDeadlineAfter(Duration.ofMinutes(1));
+  }
+
+  /** Renews each of {@code leaseIds} on one stream, and returns the responses. */
+  List<LeaseKeepAliveResponse> renewLeases(long... leaseIds) {
+    List<LeaseKeepAliveResponse> responses = new ArrayList<>();
+    var call =
+        LeaseGrpc.newBlockingV2Stub(channel)
+            .withDeadlineAfter(Duration.ofMinutes(1))
+            .leaseKeepAlive();
+    try {
+      for (long leaseId : leaseIds) {
+        call.write(LeaseKeepAliveRequest.newBuilder().setId(leaseId).build());
+      }
+      call.halfClose();
+      while (call.hasNext()) {
+        responses.add(call.read());
+      }
+    } catch (InterruptedException | StatusException e) {
+      throw Status.fromThrowable(e).asRuntimeException();
+    }
+    return responses;
   }
 
   long putRow(String key, String value) {

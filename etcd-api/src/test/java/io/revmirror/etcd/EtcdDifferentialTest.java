@@ -3,7 +3,9 @@ package io.revmirror.etcd;
 import static io.revmirror.etcd.EtcdConnection.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.grpc.StatusRuntimeException;
+import io.revmirror.client.StoreClient;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.etcd.api.CompactionRequest;
 import io.revmirror.etcd.api.DeleteRangeRequest;
@@ -11,6 +13,12 @@ import io.revmirror.etcd.api.Event;
 import io.revmirror.etcd.api.HealthCheckRequest;
 import io.revmirror.etcd.api.HealthGrpc;
 import io.revmirror.etcd.api.KVGrpc;
+import io.revmirror.etcd.api.LeaseGrantRequest;
+import io.revmirror.etcd.api.LeaseLeasesRequest;
+import io.revmirror.etcd.api.LeaseLeasesResponse;
+import io.revmirror.etcd.api.LeaseRevokeRequest;
+import io.revmirror.etcd.api.LeaseTimeToLiveRequest;
+import io.revmirror.etcd.api.LeaseTimeToLiveResponse;
 import io.revmirror.etcd.api.MaintenanceGrpc;
 import io.revmirror.etcd.api.MemberStatusRequest;
 import io.revmirror.etcd.api.RangeRequest;
@@ -48,15 +56,19 @@ class EtcdDifferentialTest {
   private static final int REQUESTS_PER_ROUND = 200;
   private static final int WATCHERS_PER_ROUND = 16;
 
+  private static final ByteString PADDING_KEY = toBytes("padding");
+
   @TempDir Path directory;
   private final Random random = new Random(SEED);
   private final RandomRequests requests = new RandomRequests(random);
   private EtcdConnection etcd;
   private EtcdConnection revmirror;
+  private StoreClient nativeClient;
   private long revision = 1;
   private long lastWatchId;
   private int openWatcherCount;
   private int eventCount;
+  private int alignmentCount;
 
   @Test
   void answersAsEtcdDoes() throws IOException, InterruptedException {
@@ -74,7 +86,11 @@ class EtcdDifferentialTest {
     try (EtcdCluster cluster = new EtcdCluster(directory, 3);
         EtcdConnection etcdConnection = new EtcdConnection(etcdAddress);
         EtcdConnection revmirrorConnection =
-            new EtcdConnection(cluster.getAddress(cluster.getFollowerId()))) {
+            new EtcdConnection(cluster.getAddress(cluster.getFollowerId()));
+        StoreClient client =
+            StoreClient.builder().endpoints(cluster.getStore().getEndpoints()).connect()) {
+      nativeClient = client;
+      requests.enableLeases();
       etcd = etcdConnection;
       revmirror = revmirrorConnection;
       List.of(-1L, 0L, 0L, 1L, 0L).forEach(this::compareCompaction);
@@ -83,6 +99,7 @@ class EtcdDifferentialTest {
       }
       assertThat(revision).isGreaterThan(REQUEST_COUNT / 4);
       assertThat(eventCount).isGreaterThan(REQUEST_COUNT / 4);
+      assertThat(alignmentCount).isPositive();
       compareHealth();
       compareLargeDeletion();
       compareWatchersAtCompaction(cluster);
@@ -170,7 +187,8 @@ class EtcdDifferentialTest {
   }
 
   private void sendRandomRequest() {
-    switch (random.nextInt(10)) {
+    switch (random.nextInt(11)) {
+      case 10 -> sendLeaseRequest(requests.pickLeaseId());
       case 0, 1, 2 -> compareCall(requests.createRange(revision), KVGrpc.KVBlockingStub::range);
       case 3, 4 -> compareCall(requests.createPut(), KVGrpc.KVBlockingStub::put);
       case 5 -> compareCall(requests.createDelete(), KVGrpc.KVBlockingStub::deleteRange);
@@ -180,11 +198,75 @@ class EtcdDifferentialTest {
 
   private <Q> void compareCall(Q request, BiFunction<KVGrpc.KVBlockingStub, Q, ?> method) {
     compareOutcomes(request, each -> method.apply(each.getKv(), request));
-    revision =
-        etcd.getKv()
-            .range(RangeRequest.newBuilder().setKey(toBytes("any")).setSerializable(true).build())
-            .getHeader()
-            .getRevision();
+    revision = readRevision(etcd);
+  }
+
+  private void sendLeaseRequest(long leaseId) {
+    switch (random.nextInt(8)) {
+      case 0, 1, 2 -> {
+        long ttlSeconds = random.nextInt(10) == 0 ? 9_000_000_001L : 3600 + leaseId;
+        LeaseGrantRequest request =
+            LeaseGrantRequest.newBuilder().setId(leaseId).setTtl(ttlSeconds).build();
+        compareOutcomes(
+            request, each -> each.getLeases().leaseGrant(request).toBuilder().clearHeader());
+      }
+      case 3 -> {
+        LeaseRevokeRequest request = LeaseRevokeRequest.newBuilder().setId(leaseId).build();
+        compareOutcomes(
+            request, each -> each.getLeases().leaseRevoke(request).toBuilder().clearHeader());
+      }
+      case 4 ->
+          compareOutcomes("keep alive " + leaseId, each -> each.renewLeases(leaseId, 99, leaseId));
+      case 5 ->
+          compareOutcomes(
+              "list leases",
+              each ->
+                  each
+                      .getLeases()
+                      .leaseLeases(LeaseLeasesRequest.getDefaultInstance())
+                      .getLeasesList()
+                      .stream()
+                      .map(LeaseLeasesResponse.Entry::getId)
+                      .sorted()
+                      .toList());
+      default -> compareOutcomes("time to live " + leaseId, each -> describeLease(each, leaseId));
+    }
+    revision = readRevision(etcd);
+    if (readRevision(revmirror) == revision + 1) {
+      alignRevisions();
+    }
+  }
+
+  /** The remaining times differ, and etcd lists the keys in any order. */
+  private static List<Object> describeLease(EtcdConnection connection, long leaseId) {
+    LeaseTimeToLiveResponse lease =
+        connection
+            .getLeases()
+            .leaseTimeToLive(
+                LeaseTimeToLiveRequest.newBuilder().setId(leaseId).setKeys(true).build());
+    return List.of(
+        lease.toBuilder().clearKeys().setTtl(Long.signum(lease.getTtl())).build(),
+        lease.getKeysList().stream().map(ByteString::toStringUtf8).sorted().toList());
+  }
+
+  /**
+   * Difference: a grant, and the end of a lease without keys, take a revision. Two more in etcd and
+   * one more in Revmirror leave the same rows at the same revision.
+   */
+  private void alignRevisions() {
+    requests.excludeRevision(etcd.putRow(PADDING_KEY.toStringUtf8(), ""));
+    etcd.getKv().deleteRange(DeleteRangeRequest.newBuilder().setKey(PADDING_KEY).build());
+    revision = nativeClient.delete(PADDING_KEY.toByteArray()).revision();
+    assertThat(readRevision(revmirror)).isEqualTo(readRevision(etcd));
+    alignmentCount++;
+  }
+
+  private static long readRevision(EtcdConnection connection) {
+    return connection
+        .getKv()
+        .range(RangeRequest.newBuilder().setKey(toBytes("any")).build())
+        .getHeader()
+        .getRevision();
   }
 
   private void createWatcher(long startRevision) {
@@ -230,6 +312,9 @@ class EtcdDifferentialTest {
       long watchId = response.getWatchId();
       List<Object> results = resultsByWatchId.computeIfAbsent(watchId, _ -> new ArrayList<>());
       for (Event event : response.getEventsList()) {
+        if (event.getKv().getKey().equals(PADDING_KEY)) {
+          continue;
+        }
         if (event.getKv().getModRevision() < revision - 1) {
           results.add(event);
         } else if (finishedIds.add(watchId)) {

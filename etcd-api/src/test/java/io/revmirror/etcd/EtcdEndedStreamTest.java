@@ -33,7 +33,7 @@ class EtcdEndedStreamTest {
 
   /** The budget refuses the first method, and the second is not implemented. */
   @ParameterizedTest
-  @ValueSource(strings = {"Watch/Watch", "Lease/LeaseKeepAlive"})
+  @ValueSource(strings = {"Watch/Watch", "Maintenance/Snapshot"})
   void refusedStreamIsResetAfterItsTrailers(String method, @TempDir Path directory)
       throws Exception {
     try (EtcdCluster cluster = new EtcdCluster(directory, 1);

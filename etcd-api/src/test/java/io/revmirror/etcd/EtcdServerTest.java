@@ -124,7 +124,7 @@ class EtcdServerTest {
             () ->
                 etcd.getKv()
                     .put(PutRequest.newBuilder().setKey(toBytes("key")).setLease(1).build()))
-        .hasMessageContainingAll("UNIMPLEMENTED", "leases");
+        .hasMessageContainingAll("NOT_FOUND", "requested lease not found");
     assertThat(mirror.readFresh(View::getRevision).value()).isEqualTo(1);
   }
 

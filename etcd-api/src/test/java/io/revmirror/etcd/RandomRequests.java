@@ -11,8 +11,10 @@ import io.revmirror.etcd.api.RequestOp;
 import io.revmirror.etcd.api.TxnRequest;
 import io.revmirror.etcd.api.WatchCreateRequest;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -24,7 +26,11 @@ public final class RandomRequests {
   private static final List<String> KEYS =
       List.of("\0", "a", "a\0", "a/1", "a/2", "ab", "b", "b/1", "c", "é");
 
+  private static final int LEASE_COUNT = 4;
+
   private final Random random;
+  private final Set<Long> excludedRevisions = new HashSet<>();
+  private boolean usesLeases;
 
   public RandomRequests(Random random) {
     this.random = random;
@@ -61,11 +67,14 @@ public final class RandomRequests {
   }
 
   PutRequest createPut() {
+    boolean ignoresValue = isOneIn(15);
+    // Difference: if both the key and the lease are absent, etcd's Put names the lease.
     return PutRequest.newBuilder()
         .setKey(pickKey())
         .setValue(pickValue())
         .setPrevKv(isOneIn(2))
-        .setIgnoreValue(isOneIn(15))
+        .setIgnoreValue(ignoresValue)
+        .setLease(usesLeases && !ignoresValue && isOneIn(3) ? pickLeaseId() : 0)
         .setIgnoreLease(isOneIn(15))
         .build();
   }
@@ -99,7 +108,21 @@ public final class RandomRequests {
   }
 
   long pickRevision(long currentRevision) {
-    return Math.max(1, currentRevision + 1 - random.nextInt(15));
+    long revision = Math.max(1, currentRevision + 1 - random.nextInt(15));
+    return excludedRevisions.contains(revision) ? revision - 1 : revision;
+  }
+
+  /** Keeps {@code revision}, whose predecessor is not excluded, out of later requests. */
+  void excludeRevision(long revision) {
+    excludedRevisions.add(revision);
+  }
+
+  void enableLeases() {
+    usesLeases = true;
+  }
+
+  long pickLeaseId() {
+    return 1L + random.nextInt(LEASE_COUNT);
   }
 
   private List<RequestOp> createBranch(long currentRevision, int maxDepth) {
@@ -142,7 +165,7 @@ public final class RandomRequests {
       case CREATE -> compare.setCreateRevision(pickOptionalRevision(currentRevision, 2));
       case MOD -> compare.setModRevision(pickOptionalRevision(currentRevision, 2));
       case VALUE -> compare.setValue(pickValue());
-      default -> compare.setLease(random.nextInt(2));
+      default -> compare.setLease(random.nextInt(LEASE_COUNT));
     };
   }
 

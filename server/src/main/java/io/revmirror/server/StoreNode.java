@@ -75,12 +75,13 @@ public final class StoreNode implements AutoCloseable {
     long firstRevision;
     RevokedIdentities revocations;
     List<SkippedRange> skippedRanges;
+    byte[] leaseTable;
     try (SnapshotFile backup = SnapshotFile.open(disk, backupFile)) {
       firstRevision = RestoredClusterId.getFirstRevision(clusterId, backup.getManifest());
       skippedRanges = RestoredRanges.listRanges(backup.getManifest(), firstRevision);
-      revocations =
-          requireNonNullElse(
-              BackupAttachment.decode(backup.getManifest()).revocations(), RevokedIdentities.NONE);
+      BackupAttachment attachment = BackupAttachment.decode(backup.getManifest());
+      revocations = requireNonNullElse(attachment.revocations(), RevokedIdentities.NONE);
+      leaseTable = attachment.leaseTable();
     }
     StorageFormat.restoreDirectory(
         config.storage(),
@@ -89,7 +90,7 @@ public final class StoreNode implements AutoCloseable {
         createFoundingMembership(config).withRevokedNames(revocations.names()),
         backupFile,
         firstRevision,
-        ReplicatedState.createRestoredAttachment(skippedRanges),
+        ReplicatedState.createRestoredAttachment(skippedRanges, leaseTable),
         owner ->
             owner.nodeId() == config.nodeId()
                 && RestoredClusterId.hasSameBackup(owner.clusterId(), clusterId));

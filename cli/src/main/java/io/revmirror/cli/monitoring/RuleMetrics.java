@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.ViewExpiredException;
 import io.revmirror.engine.extract.ExpiryRule;
+import io.revmirror.engine.lease.LeaseTable;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.PrefixEntry;
@@ -43,6 +44,17 @@ final class RuleMetrics {
     Gauge.builder(
             "revmirror.expiry.lag.seconds", () -> readView(service, RuleMetrics::measureLagSeconds))
         .description("Time for which the oldest of those rows has been due")
+        .register(registry);
+    Gauge.builder("revmirror.leases", () -> service.getLeases().getLeaseCount())
+        .description("Leases of the etcd API")
+        .register(registry);
+    Gauge.builder("revmirror.lease.keys", () -> service.getLeases().getKeyCount())
+        .description("Keys that are attached to a lease")
+        .register(registry);
+    Gauge.builder(
+            "revmirror.lease.limit.ratio",
+            () -> (double) service.getLeases().countBytes() / LeaseTable.MAX_BYTES)
+        .description("The used part of the limit on leases and their keys")
         .register(registry);
   }
 

@@ -125,7 +125,8 @@ class RestoreAfterRecoveryTest extends BackupFixture {
         writer.appendChunk(index, source.readChunk(index));
       }
       BackupAttachment attachment =
-          new BackupAttachment(BackupAttachment.decode(manifest).revocations(), List.of());
+          new BackupAttachment(
+              BackupAttachment.decode(manifest).revocations(), List.of(), new byte[0]);
       writer.commit(manifest.withAttachment(attachment.encode()));
     }
     return copy;

@@ -350,7 +350,7 @@ class RevertTest extends BackupFixture {
     RevertPlan plan = RevertPlan.readArchive(archive, selectRevisions(3, 3), "revert");
     assertThat(plan.createResult(0).revertedCount()).isEqualTo(1);
     assertThat(plan.getRevision()).isEqualTo(fileName.endsWith(".segment") ? 3 : 4);
-    try (Engine engine = archive.loadEngine(2)) {
+    try (Engine engine = archive.loadState(2).engine()) {
       assertThat(engine.getRevision()).isEqualTo(2);
     }
   }

@@ -48,6 +48,12 @@ import io.revmirror.etcd.EtcdServer;
 import io.revmirror.etcd.api.CompactionRequest;
 import io.revmirror.etcd.api.DeleteRangeRequest;
 import io.revmirror.etcd.api.KVGrpc;
+import io.revmirror.etcd.api.LeaseGrantRequest;
+import io.revmirror.etcd.api.LeaseGrpc;
+import io.revmirror.etcd.api.LeaseKeepAliveRequest;
+import io.revmirror.etcd.api.LeaseLeasesRequest;
+import io.revmirror.etcd.api.LeaseRevokeRequest;
+import io.revmirror.etcd.api.LeaseTimeToLiveRequest;
 import io.revmirror.etcd.api.PutRequest;
 import io.revmirror.etcd.api.RangeRequest;
 import io.revmirror.etcd.api.TxnRequest;
@@ -82,6 +88,7 @@ import io.revmirror.protocol.runtime.SystemEnvironment;
 import io.revmirror.protocol.security.Identity;
 import io.revmirror.protocol.security.Role;
 import io.revmirror.protocol.security.TlsConfig;
+import io.revmirror.protocol.snapshot.AttachmentRequest;
 import io.revmirror.protocol.snapshot.ManifestRequest;
 import io.revmirror.protocol.stream.FetchRequest;
 import io.revmirror.protocol.stream.Subscribe;
@@ -95,6 +102,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -190,6 +198,51 @@ class AccessControlTest {
           .map(change -> new String(change.getPreviousRow().orElseThrow().value(), UTF_8))
           .containsExactly("old");
       admin.dropKeyspace("feed/");
+    }
+  }
+
+  @Test
+  void leaseBelongsToTheKeyPrefixesOfItsGrant() throws Exception {
+    List<ManagedChannel> channels = new ArrayList<>();
+    for (TlsConfig tls : List.of(adminTls, billingTls, readerTls)) {
+      channels.add(openChannel(tls));
+    }
+    LeaseGrpc.LeaseBlockingStub admin = LeaseGrpc.newBlockingStub(channels.get(0));
+    LeaseGrpc.LeaseBlockingStub billing = LeaseGrpc.newBlockingStub(channels.get(1));
+    LeaseGrpc.LeaseBlockingStub reader = LeaseGrpc.newBlockingStub(channels.get(2));
+    LeaseGrantRequest grant = LeaseGrantRequest.newBuilder().setTtl(600).build();
+    try {
+      long adminId = admin.leaseGrant(grant).getId();
+      long billingId = billing.leaseGrant(grant).getId();
+      PutRequest.Builder put =
+          PutRequest.newBuilder().setKey(ByteString.copyFromUtf8("invoices/lock"));
+      var _ = KVGrpc.newBlockingStub(channels.get(1)).put(put.setLease(billingId).build());
+      var _ =
+          KVGrpc.newBlockingStub(channels.get(0))
+              .put(put.clone().setKey(ByteString.copyFromUtf8("locks/hidden")).build());
+      LeaseTimeToLiveRequest.Builder query = LeaseTimeToLiveRequest.newBuilder().setKeys(true);
+
+      assertThat(billing.leaseLeases(LeaseLeasesRequest.getDefaultInstance()).getLeasesCount())
+          .isOne();
+      assertThat(billing.leaseTimeToLive(query.setId(billingId).build()).getKeysList())
+          .containsExactly(put.getKey());
+      assertThat(reader.leaseTimeToLive(query.build()).getKeysCount()).isEqualTo(2);
+      LeaseRevokeRequest.Builder revoke = LeaseRevokeRequest.newBuilder().setId(adminId);
+      assertThat(
+              List.<ThrowingCallable>of(
+                  () -> reader.leaseGrant(grant),
+                  () -> reader.leaseRevoke(revoke.build()),
+                  () -> billing.leaseRevoke(revoke.build()),
+                  () -> billing.leaseTimeToLive(query.setId(adminId).build()),
+                  () -> renewLease(channels.get(1), adminId),
+                  () -> renewLease(channels.get(2), adminId),
+                  () -> KVGrpc.newBlockingStub(channels.get(1)).put(put.setLease(adminId).build())))
+          .allSatisfy(call -> assertThatThrownBy(call).hasMessageContaining("PERMISSION_DENIED"));
+      renewLease(channels.get(1), billingId);
+      var _ = admin.leaseRevoke(revoke.build());
+      var _ = billing.leaseRevoke(revoke.setId(billingId).build());
+    } finally {
+      channels.forEach(ManagedChannel::shutdownNow);
     }
   }
 
@@ -396,6 +449,8 @@ class AccessControlTest {
             new Probe(0, "", 0, 0),
             new FetchRequest(1, Scope.of("secrets/")),
             new ManifestRequest(0, 0),
+            new ManifestRequest(0, 0, Scope.of("invoices/"), true),
+            new AttachmentRequest(1, 0, true),
             new StatusRequest(),
             new ScanRequest(1, secretIndexId, KeyRange.ALL, false, 1, false),
             new CountRequest(1, secretIndexId, KeyRange.ALL),
@@ -687,6 +742,12 @@ class AccessControlTest {
               HttpResponse.BodyHandlers.discarding())
           .statusCode();
     }
+  }
+
+  private static void renewLease(ManagedChannel channel, long leaseId) throws Exception {
+    var call = LeaseGrpc.newBlockingV2Stub(channel).leaseKeepAlive();
+    call.write(LeaseKeepAliveRequest.newBuilder().setId(leaseId).build());
+    assertThat(call.read().getTtl()).isPositive();
   }
 
   private static void assertDenied(ThrowingCallable call) {

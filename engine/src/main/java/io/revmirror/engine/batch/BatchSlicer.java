@@ -78,7 +78,7 @@ public final class BatchSlicer {
       case ADD_INDEX_ENTRY, REMOVE_INDEX_ENTRY -> findKeyspaceOfEntry(cursor);
       case PUT_INDEX -> keyspaces.findPrefixOf(cursor.getIndexDefinition().spec().keyPrefix());
       case DROP_INDEX -> EVERY_KEYSPACE;
-      case DELETE_ABSENT_KEY, DELETE_ABSENT_RANGE, ETCD_DELETION, PUT_PREFIX_ENTRY ->
+      case DELETE_ABSENT_KEY, DELETE_ABSENT_RANGE, ETCD_DELETION, PUT_PREFIX_ENTRY, LEASE_CHANGE ->
           Scope.NOT_FOUND;
     };
   }

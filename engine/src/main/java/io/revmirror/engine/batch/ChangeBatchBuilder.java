@@ -104,6 +104,10 @@ public final class ChangeBatchBuilder {
     return RemovalEncoding.writeEtcdDeletion(this, deletion);
   }
 
+  public ChangeBatchBuilder addLeaseChange(LeaseChange change) {
+    return RemovalEncoding.writeLeaseChange(this, change);
+  }
+
   public ChangeBatchBuilder addIndexEntry(int indexId, byte[] indexKey, byte[] key) {
     return writeEntryChange(ChangeType.ADD_INDEX_ENTRY, indexId, indexKey, key);
   }

@@ -90,6 +90,7 @@ public final class ChangeCursor {
       case DELETE_ABSENT_RANGE, ETCD_DELETION -> readRangeChange();
       case PUT_INDEX, PUT_PREFIX_ENTRY -> readDefinition();
       case DROP_INDEX -> indexId = reader.readVarInt();
+      case LEASE_CHANGE -> throw new MalformedDataException(type + " has no encoding of its own");
     }
     if (reader.getPosition() > commitEnd) {
       throw new MalformedDataException(type + " extends past the commit of revision " + revision);
@@ -133,6 +134,10 @@ public final class ChangeCursor {
       type = RemovalEncoding.readType(indexKey, keyLength);
       valueOffset = type == ChangeType.ETCD_DELETION ? indexKey.getPosition() : getPositionOffset();
       valueLength = keyOffset - valueOffset;
+      if (type == ChangeType.ETCD_DELETION
+          && RemovalEncoding.isLeaseChange(buffer, getPositionOffset(), indexKeyLength)) {
+        type = ChangeType.LEASE_CHANGE;
+      }
       indexKeyLength = 0;
     }
   }
@@ -194,6 +199,11 @@ public final class ChangeCursor {
   /** Returns the deletion of an ETCD_DELETION change. */
   public EtcdDeletion copyEtcdDeletion() {
     return EtcdDeletion.readFrom(openValue());
+  }
+
+  /** Returns the content of a LEASE_CHANGE. */
+  public LeaseChange copyLeaseChange() {
+    return RemovalEncoding.readLeaseChange(openValue());
   }
 
   /** Reads the remaining changes of the current commit, and counts the rows that they delete. */

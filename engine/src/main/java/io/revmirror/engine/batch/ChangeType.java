@@ -20,5 +20,7 @@ public enum ChangeType {
   /** Records an {@link EtcdDeletion}, which precedes the commit's own changes. */
   ETCD_DELETION,
   /** Adds, replaces or drops an entry of the prefix catalog. It is encoded as a PUT_INDEX. */
-  PUT_PREFIX_ENTRY
+  PUT_PREFIX_ENTRY,
+  /** A {@link LeaseChange}. It has only a {@link RemovalEncoding}. */
+  LEASE_CHANGE
 }

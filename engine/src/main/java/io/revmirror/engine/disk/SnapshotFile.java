@@ -39,6 +39,10 @@ public final class SnapshotFile implements Closeable {
   static final int FORMAT_VERSION_CODED = 3;
 
   static final int HEADER_BYTES = 8;
+
+  /** Starts the attachment of a backup with etcd leases, which 0.5.0 would drop. */
+  public static final int LEASE_ATTACHMENT_MAGIC = 0x52564D4C; // "RVML"
+
   static final int MAX_TRAILER_BYTES = 128 << 20;
 
   private final Path path;

@@ -3,6 +3,7 @@ package io.revmirror.engine.disk;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.engine.EngineView;
+import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.snapshot.SnapshotManifest;
 import io.revmirror.engine.snapshot.SnapshotWriter;
@@ -179,8 +180,12 @@ public final class SnapshotFileWriter implements Closeable {
               .formatted(path, trailer.getSize(), SnapshotFile.MAX_TRAILER_BYTES));
     }
     file.write(size, trailer.writeInt(trailer.getSize()).toByteArray());
+    boolean hasLeases =
+        manifest.attachment().length > Integer.BYTES
+            && new ByteReader(manifest.attachment()).readInt()
+                == SnapshotFile.LEASE_ATTACHMENT_MAGIC;
     int version =
-        manifest.catalog().exceedsFormatOf050()
+        hasLeases || manifest.catalog().exceedsFormatOf050()
             ? SnapshotFile.FORMAT_VERSION_WITH_EXTENDED_CATALOG
             : SnapshotFile.FORMAT_VERSION;
     file.write(

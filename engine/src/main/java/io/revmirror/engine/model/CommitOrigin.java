@@ -3,6 +3,7 @@ package io.revmirror.engine.model;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Instant;
+import java.util.HexFormat;
 
 /**
  * When, by whom and why a commit was made.
@@ -23,6 +24,7 @@ public record CommitOrigin(Instant time, String identity, String reason) {
   private static final String RENUMBERING_REASON_OF_0_5_0 = "renumber rows after a vouch";
 
   private static final String EXPIRY_REASON_PREFIX = "expired by index ";
+  private static final String LEASE_EXPIRY_REASON_PREFIX = "expired by lease ";
 
   /** Returns whether the store put rows with their own values, to replace ambiguous revisions. */
   public boolean isRenumbering() {
@@ -35,9 +37,16 @@ public record CommitOrigin(Instant time, String identity, String reason) {
     return EXPIRY_REASON_PREFIX + indexName;
   }
 
-  /** Returns whether the store deleted rows whose time had passed. */
+  /** Returns the reason of the commits that end an etcd lease, with its id as etcdctl prints it. */
+  public static String describeLeaseExpiry(long leaseId) {
+    return LEASE_EXPIRY_REASON_PREFIX + HexFormat.of().toHexDigits(leaseId);
+  }
+
+  /** Returns whether the store deleted rows whose time or lease had passed. */
   public boolean isExpiry() {
-    return identity.isEmpty() && reason.startsWith(EXPIRY_REASON_PREFIX);
+    return identity.isEmpty()
+        && (reason.startsWith(EXPIRY_REASON_PREFIX)
+            || reason.startsWith(LEASE_EXPIRY_REASON_PREFIX));
   }
 
   /** Returns whether {@code reason} is within {@link #MAX_REASON_BYTES}. */

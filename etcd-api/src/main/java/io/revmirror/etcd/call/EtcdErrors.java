@@ -4,6 +4,7 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.revmirror.protocol.Failure;
 import io.revmirror.server.consensus.FailureReplies;
+import io.revmirror.server.validation.LeaseDraft;
 
 /** gRPC statuses. etcd's clients recognize an error by its exact description. */
 public final class EtcdErrors {
@@ -12,6 +13,13 @@ public final class EtcdErrors {
 
   public static final Status VALUE_PROVIDED =
       Status.INVALID_ARGUMENT.withDescription("etcdserver: value is provided");
+  public static final Status LEASE_PROVIDED =
+      Status.INVALID_ARGUMENT.withDescription("etcdserver: lease is provided");
+  public static final Status LEASE_TTL_TOO_LARGE =
+      Status.OUT_OF_RANGE.withDescription("etcdserver: too large lease TTL");
+  public static final Status LEASES_NEED_UPGRADE =
+      Status.FAILED_PRECONDITION.withDescription(
+          "an etcd lease needs every node on 0.6.0; `revmirror status` shows the state of the upgrade");
   public static final Status INVALID_SORT_OPTION =
       Status.INVALID_ARGUMENT.withDescription("etcdserver: invalid sort option");
   public static final Status TOO_MANY_OPERATIONS =
@@ -78,6 +86,12 @@ public final class EtcdErrors {
       case INVALID_KEY, INVALID_VALUE, KEY_TOO_LARGE ->
           Status.INVALID_ARGUMENT.withDescription(description);
       case UNAUTHENTICATED -> Status.UNAUTHENTICATED.withDescription(failure.message());
+      case PERMISSION_DENIED -> PERMISSION_DENIED;
+      case PRECONDITION_FAILED ->
+          (failure.message().equals(LeaseDraft.NOT_FOUND_MESSAGE)
+                  ? Status.NOT_FOUND
+                  : Status.FAILED_PRECONDITION)
+              .withDescription(failure.message());
       case UNIQUE_VIOLATION -> Status.FAILED_PRECONDITION.withDescription(description);
       case LIMIT_EXCEEDED -> Status.RESOURCE_EXHAUSTED.withDescription(description);
       case NOT_READY, INDEX_NOT_READY, VIEW_EXPIRED, STORAGE_FAILURE ->

@@ -33,17 +33,18 @@ public final class EtcdMessages {
   }
 
   /** Shares the arrays of {@code row}, which are never modified. */
-  public static KeyValue toKeyValue(StoredRow row) {
-    return toKeyValue(row, true);
+  public static KeyValue toKeyValue(StoredRow row, long leaseId) {
+    return toKeyValue(row, leaseId, true);
   }
 
-  public static KeyValue toKeyValue(StoredRow row, boolean includesValue) {
+  public static KeyValue toKeyValue(StoredRow row, long leaseId, boolean includesValue) {
     return KeyValue.newBuilder()
         .setKey(UnsafeByteOperations.unsafeWrap(row.key()))
         .setValue(includesValue ? UnsafeByteOperations.unsafeWrap(row.value()) : ByteString.EMPTY)
         .setCreateRevision(row.createRevision())
         .setModRevision(row.modRevision())
         .setVersion(row.version())
+        .setLease(leaseId)
         .build();
   }
 }

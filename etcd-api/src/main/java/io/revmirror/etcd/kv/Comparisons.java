@@ -1,7 +1,9 @@
 package io.revmirror.etcd.kv;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.revmirror.engine.RowReader;
+import io.revmirror.engine.model.Lease;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.etcd.api.Compare;
 import io.revmirror.etcd.call.EtcdErrors;
@@ -10,6 +12,7 @@ import io.revmirror.protocol.read.SkippedRange;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /** Evaluates the conditions of a transaction. */
 final class Comparisons {
@@ -19,9 +22,12 @@ final class Comparisons {
 
   /** Returns whether all {@code compares} hold. */
   static boolean evaluateComparisons(
-      List<Compare> compares, RowReader rows, List<SkippedRange> skippedRanges) {
+      List<Compare> compares,
+      RowReader rows,
+      ToLongFunction<StoredRow> leaseIds,
+      List<SkippedRange> skippedRanges) {
     for (Compare compare : compares) {
-      if (!evaluateComparison(compare, rows, skippedRanges)) {
+      if (!evaluateComparison(compare, rows, leaseIds, skippedRanges)) {
         return false;
       }
     }
@@ -30,14 +36,18 @@ final class Comparisons {
 
   /** Every row of the range must match. Without a row, the numbers are 0 and no value matches. */
   private static boolean evaluateComparison(
-      Compare compare, RowReader rows, List<SkippedRange> skippedRanges) {
+      Compare compare,
+      RowReader rows,
+      ToLongFunction<StoredRow> leaseIds,
+      List<SkippedRange> skippedRanges) {
     Predicate<StoredRow> matcher =
         row -> {
           requireRenumbered(compare, row, skippedRanges);
-          return matchesRow(compare, row);
+          return matchesRow(compare, row, leaseIds);
         };
     boolean matchesWithoutRow =
-        compare.getTarget() != Compare.CompareTarget.VALUE && matchesRow(compare, ABSENT_ROW);
+        compare.getTarget() != Compare.CompareTarget.VALUE
+            && matchesRow(compare, ABSENT_ROW, _ -> Lease.NO_ID);
     if (compare.getRangeEnd().isEmpty()) {
       StoredRow row = rows.getRow(compare.getKey().toByteArray());
       return row == null ? matchesWithoutRow : matcher.test(row);
@@ -69,7 +79,8 @@ final class Comparisons {
         !SkippedRange.requiresRenumbering(revision, skippedRanges), EtcdErrors.NO_LEADER);
   }
 
-  private static boolean matchesRow(Compare compare, StoredRow row) {
+  private static boolean matchesRow(
+      Compare compare, StoredRow row, ToLongFunction<StoredRow> leaseIds) {
     int difference =
         switch (compare.getTarget()) {
           case VERSION -> Long.compare(row.version(), compare.getVersion());
@@ -77,8 +88,8 @@ final class Comparisons {
           case MOD -> Long.compare(row.modRevision(), compare.getModRevision());
           case VALUE ->
               ByteString.unsignedLexicographicalComparator()
-                  .compare(EtcdMessages.toKeyValue(row).getValue(), compare.getValue());
-          case LEASE -> Long.compare(0, compare.getLease());
+                  .compare(UnsafeByteOperations.unsafeWrap(row.value()), compare.getValue());
+          case LEASE -> Long.compare(leaseIds.applyAsLong(row), compare.getLease());
           case UNRECOGNIZED ->
               throw new IllegalArgumentException("unvalidated target " + compare.getTargetValue());
         };

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import io.netty.buffer.ByteBuf;
+import io.revmirror.engine.model.Lease;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.etcd.api.KeyValue;
 import io.revmirror.etcd.api.RangeRequest;
@@ -14,6 +15,7 @@ import io.revmirror.etcd.call.EtcdMessages;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -27,6 +29,7 @@ final class EncodedRows {
 
   private final RangeRequest request;
   private final ResponseMemory memory;
+  private final ToLongFunction<StoredRow> leaseIds;
   private ByteBuf buffer;
   private byte[] scratch = {};
   private int rowCount;
@@ -37,7 +40,8 @@ final class EncodedRows {
   /** The sorted field of each record, or the length of its value. */
   private long[] sortKeys = {};
 
-  EncodedRows(RangeRequest request, ResponseMemory memory) {
+  EncodedRows(RangeRequest request, ResponseMemory memory, ToLongFunction<StoredRow> leaseIds) {
+    this.leaseIds = leaseIds;
     this.request = request;
     this.memory = memory;
     buffer = memory.allocateBuffer();
@@ -53,7 +57,13 @@ final class EncodedRows {
   }
 
   void addRow(StoredRow row) {
-    writeRow(EtcdMessages.toKeyValue(row, !request.getKeysOnly()));
+    KeyValue fields =
+        EtcdMessages.toKeyValue(row, leaseIds.applyAsLong(row), !request.getKeysOnly());
+    if (fields.getLease() != Lease.NO_ID && request.getSortTarget() == SortTarget.VALUE) {
+      writeRowWithValueLast(fields);
+    } else {
+      writeRow(fields);
+    }
     if (hasTrailingValues()) {
       buffer.writeBytes(row.value());
     }
@@ -105,6 +115,24 @@ final class EncodedRows {
       throw new UncheckedIOException(e);
     }
     buffer.writeBytes(scratch, 0, output.getTotalBytesWritten());
+  }
+
+  /** The field number of the lease is above that of the value, but fields may have any order. */
+  private void writeRowWithValueLast(KeyValue row) {
+    ByteString fields =
+        row.toBuilder()
+            .clearValue()
+            .build()
+            .toByteString()
+            .concat(KeyValue.newBuilder().setValue(row.getValue()).build().toByteString());
+    byte[] record =
+        new byte[CodedOutputStream.computeBytesSize(RangeResponse.KVS_FIELD_NUMBER, fields)];
+    try {
+      CodedOutputStream.newInstance(record).writeBytes(RangeResponse.KVS_FIELD_NUMBER, fields);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    buffer.writeBytes(record);
   }
 
   private void addRecord(long sortKey) {

@@ -11,6 +11,7 @@ import io.grpc.Status;
 import io.grpc.protobuf.ProtoUtils;
 import io.grpc.stub.StreamObserver;
 import io.revmirror.engine.EngineView;
+import io.revmirror.engine.model.Lease;
 import io.revmirror.etcd.api.CompactionRequest;
 import io.revmirror.etcd.api.CompactionResponse;
 import io.revmirror.etcd.api.DeleteRangeRequest;
@@ -71,6 +72,11 @@ public final class KvService implements BindableService {
     this.readers = readers;
     writes = new LeaderWrites(store, responder, environment, this::executeWrite);
     store.setLeaderHandler(writes::executeOnLeader);
+  }
+
+  /** Returns the service of the leases, which shares this one's path to the leader. */
+  public BindableService createLeaseService() {
+    return new LeaseService(store, responder, this::submitWrite, writes);
   }
 
   @Override
@@ -178,10 +184,11 @@ public final class KvService implements BindableService {
   private CompletableFuture<EncodedTxnResponse> runTransaction(
       TxnRequest request, ResponseMemory memory) {
     Caller caller = Caller.getCurrent();
-    return switch (TxnValidator.validateRequest(request, caller.identity())) {
+    return switch (TxnValidator.validateRequest(
+        request, caller.identity(), store.isClusterUpgraded())) {
       case WRITE -> {
         responder.requireCapacity(caller.clientId(), 0);
-        yield submitWrite(createLeaderRequest(caller, request));
+        yield submitWrite(caller.createLeaderRequest().setTxn(request).build());
       }
       case LINEARIZABLE_READ ->
           runRead(caller, request, memory, Context.current(), store.openLinearizableView());
@@ -193,16 +200,6 @@ public final class KvService implements BindableService {
               Context.current(),
               revisions.openLocalView(caller.identity()));
     };
-  }
-
-  private static LeaderRequest createLeaderRequest(Caller caller, TxnRequest request) {
-    return LeaderRequest.newBuilder()
-        .setClientId(caller.clientId())
-        .setTxn(request)
-        .setIdentity(caller.identity().name())
-        .addAllAliases(caller.identity().aliases())
-        .setReason(caller.reason())
-        .build();
   }
 
   /** A read that proves expensive starts again in its client's turn, on a view at least as new. */
@@ -240,18 +237,19 @@ public final class KvService implements BindableService {
             });
   }
 
-  private EncodedTxnResponse.Builder executeWrite(TxnRequest request, CommitDraft draft) {
+  private EncodedTxnResponse.Builder executeWrite(LeaderRequest request, CommitDraft draft) {
     try (EngineView view = store.openLocalView();
         ResponseMemory memory = new ResponseMemory(MAX_WRITE_RESPONSE_BYTES)) {
       return new TxnExecutor(
               view,
               draft,
+              new RowLeases(store.getLeases(), draft, request.getLeaseScopeId()),
               revisions.getCompactRevision(),
               store.getSkippedRanges(),
               pageCounts,
               draft.getMeter(),
               memory)
-          .executeTransaction(request);
+          .executeTransaction(request.getTxn());
     }
   }
 
@@ -266,6 +264,7 @@ public final class KvService implements BindableService {
           new TxnExecutor(
                   view,
                   null,
+                  new RowLeases(store.getLeases(), null, Lease.UNRESTRICTED_SCOPE_ID),
                   revisions.getCompactRevision(),
                   store.getSkippedRanges(),
                   pageCounts,

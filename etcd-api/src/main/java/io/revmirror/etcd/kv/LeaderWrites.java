@@ -51,7 +51,8 @@ final class LeaderWrites {
   private final StoreService store;
   private final UnaryResponder responder;
   private final Environment environment;
-  private final BiFunction<TxnRequest, CommitDraft, EncodedTxnResponse.Builder> transactionExecutor;
+  private final BiFunction<LeaderRequest, CommitDraft, EncodedTxnResponse.Builder>
+      transactionExecutor;
 
   /** The leader at the time of the last successful call. */
   private volatile int lastReachedLeaderId;
@@ -60,7 +61,7 @@ final class LeaderWrites {
       StoreService store,
       UnaryResponder responder,
       Environment environment,
-      BiFunction<TxnRequest, CommitDraft, EncodedTxnResponse.Builder> transactionExecutor) {
+      BiFunction<LeaderRequest, CommitDraft, EncodedTxnResponse.Builder> transactionExecutor) {
     this.transactionExecutor = transactionExecutor;
     this.store = store;
     this.responder = responder;
@@ -73,6 +74,13 @@ final class LeaderWrites {
     Http2Call call = Http2Call.getCurrent();
     return call.admitWrite()
         .thenCompose(admission -> submitAdmitted(request, admission, context, call));
+  }
+
+  /** Asks the leader without a deadline, which a request that changes no row does not need. */
+  CompletableFuture<EncodedTxnResponse> queryLeader(LeaderRequest request) {
+    return store
+        .callLeader(request.getClientId(), request.toByteArray())
+        .thenCompose(this::completeReply);
   }
 
   /**
@@ -162,15 +170,20 @@ final class LeaderWrites {
           .thenApply(revision -> encodeReply(EncodedTxnResponse.newBuilder(), revision));
     }
 
-    store.precheckRows(rowSink -> forEachPut(request.getTxn(), rowSink));
     CommitAuthor author =
         CommitAuthor.ofIdentity(request.getIdentity()).withReason(request.getReason());
+    if (!request.hasTxn()) {
+      return new LeaderLeases(store, environment)
+          .executeRequest(request, author, admissionCheck)
+          .thenApply(EncodedTxnResponse::toByteArray);
+    }
+
+    store.precheckRows(rowSink -> forEachPut(request.getTxn(), rowSink));
     return store
         .submitProcedure(
             request.getClientId(),
             requestBytes.length,
-            createProcedure(
-                request.getTxn(), request.getMaxResponseBytes(), author, admissionCheck))
+            createProcedure(request, author, admissionCheck))
         .thenCompose(result -> encodeResult(request, result))
         .exceptionallyCompose(
             error ->
@@ -197,12 +210,14 @@ final class LeaderWrites {
   }
 
   private Procedure<EncodedTxnResponse> createProcedure(
-      TxnRequest request, long maxResponseBytes, CommitAuthor author, Runnable admissionCheck) {
+      LeaderRequest leaderRequest, CommitAuthor author, Runnable admissionCheck) {
+    TxnRequest request = leaderRequest.getTxn();
+    long maxResponseBytes = leaderRequest.getMaxResponseBytes();
     return new Procedure<>() {
       @Override
       public EncodedTxnResponse execute(CommitDraft draft) {
         checkAdmission(); // An error of the transaction would reveal rows too.
-        EncodedTxnResponse response = transactionExecutor.apply(request, draft).build();
+        EncodedTxnResponse response = transactionExecutor.apply(leaderRequest, draft).build();
         int responseBytes =
             response.getSerializedSize(); // Memoized, so the core loop need not compute it.
         if (maxResponseBytes > 0 && responseBytes > maxResponseBytes) {

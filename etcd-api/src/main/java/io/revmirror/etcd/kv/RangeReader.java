@@ -9,6 +9,7 @@ import io.revmirror.etcd.api.RangeRequest.SortOrder;
 import io.revmirror.etcd.api.RangeRequest.SortTarget;
 import io.revmirror.etcd.api.RangeResponse;
 import io.revmirror.etcd.call.EtcdMessages;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * the whole range but keeps only the first rows. Rows that sort equally stay in key order.
  */
 final class RangeReader {
-  /** At least the encoded size of a row's revisions, version and field tags. */
+  /** At least the encoded size of a row's revisions, version, lease and field tags. */
   static final int ROW_OVERHEAD_BYTES = 48;
 
   private static final int MIN_SORT_INTERVAL_BYTES = 1 << 20;
@@ -34,13 +35,17 @@ final class RangeReader {
   private boolean hasMore;
 
   /** With {@code chargesScannedRows}, the limit of {@code memory} also bounds the scan. */
-  RangeReader(RangeRequest request, ResponseMemory memory, boolean chargesScannedRows) {
+  RangeReader(
+      RangeRequest request,
+      ResponseMemory memory,
+      boolean chargesScannedRows,
+      ToLongFunction<StoredRow> leaseIds) {
     this.request = request;
     this.memory = memory;
     this.chargesScannedRows = chargesScannedRows;
     limit = request.getLimit() > 0 ? request.getLimit() : Long.MAX_VALUE;
     isKeyOrder = request.getSortTarget() == SortTarget.KEY;
-    selectedRows = new EncodedRows(request, memory);
+    selectedRows = new EncodedRows(request, memory, leaseIds);
   }
 
   /**

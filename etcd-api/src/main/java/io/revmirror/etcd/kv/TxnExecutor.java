@@ -7,6 +7,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.RowReader;
 import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.Lease;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.etcd.api.DeleteRangeRequest;
 import io.revmirror.etcd.api.DeleteRangeResponse;
@@ -31,6 +32,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +48,8 @@ final class TxnExecutor {
   private final PageCounts pageCounts;
   private final @Nullable CommitDraft draft;
   private final RowReader rows;
+  private final RowLeases leases;
+  private final ToLongFunction<StoredRow> leaseIds;
   private final CostMeter meter;
   private final long compactRevision;
   private final List<SkippedRange> skippedRanges;
@@ -62,6 +66,7 @@ final class TxnExecutor {
   TxnExecutor(
       EngineView view,
       @Nullable CommitDraft draft,
+      RowLeases leases,
       long compactRevision,
       List<SkippedRange> skippedRanges,
       PageCounts pageCounts,
@@ -74,6 +79,8 @@ final class TxnExecutor {
     this.compactRevision = compactRevision;
     this.skippedRanges = skippedRanges;
     rows = draft != null ? draft : new MeteredRows(view, meter);
+    this.leases = leases;
+    leaseIds = leases.getCurrentLookup(view.getRevision());
     this.memory = memory;
   }
 
@@ -98,7 +105,7 @@ final class TxnExecutor {
   /** As in etcd, nested comparisons and all checks see the state before the first write. */
   private void chooseBranches(TxnRequest request) {
     boolean succeeded =
-        Comparisons.evaluateComparisons(request.getCompareList(), rows, skippedRanges);
+        Comparisons.evaluateComparisons(request.getCompareList(), rows, leaseIds, skippedRanges);
     branchChoices.addLast(succeeded);
     for (RequestOp operation : getBranch(request, succeeded)) {
       if (operation.hasRequestTxn()) {
@@ -108,6 +115,9 @@ final class TxnExecutor {
       if ((put.getIgnoreValue() || put.getIgnoreLease())
           && rows.getRow(put.getKey().toByteArray()) == null) {
         throw createKeyNotFound();
+      }
+      if (put.getLease() != Lease.NO_ID) {
+        leases.requireActiveLease(put.getLease());
       }
     }
   }
@@ -174,7 +184,11 @@ final class TxnExecutor {
     if (revision > 0 && !request.getRangeEnd().isEmpty()) {
       meter.markExpensive(); // The engine skips later rows without the meter seeing them.
     }
-    return new RangeReader(request, memory, draft != null)
+    return new RangeReader(
+            request,
+            memory,
+            draft != null,
+            revision > 0 ? leases.getHistoricalLookup(revision) : leaseIds)
         .readRange(
             revision > 0 ? new MeteredRows(view.getRowsAt(revision), meter) : rows,
             draft == null ? pageCounts : null);
@@ -182,13 +196,23 @@ final class TxnExecutor {
 
   private PutResponse.Builder putRow(PutRequest request) {
     byte[] key = request.getKey().toByteArray();
-    StoredRow previous = request.getPrevKv() || request.getIgnoreValue() ? rows.getRow(key) : null;
-    requireNonNull(draft)
-        .putRow(
-            key,
-            request.getIgnoreValue()
-                ? requireNonNull(previous).value()
-                : request.getValue().toByteArray());
+    StoredRow previous =
+        request.getPrevKv() || request.getIgnoreValue() || request.getIgnoreLease()
+            ? rows.getRow(key)
+            : null;
+    byte[] value =
+        request.getIgnoreValue()
+            ? requireNonNull(previous).value()
+            : request.getValue().toByteArray();
+    long leaseId =
+        request.getIgnoreLease()
+            ? leaseIds.applyAsLong(requireNonNull(previous))
+            : request.getLease();
+    if (leaseId == Lease.NO_ID) {
+      requireNonNull(draft).putRow(key, value);
+    } else {
+      requireNonNull(draft).getLeases().putRow(key, value, leaseId);
+    }
     PutResponse.Builder response = PutResponse.newBuilder();
     return request.getPrevKv() && previous != null
         ? response.setPrevKv(toChargedKeyValue(previous))
@@ -218,7 +242,7 @@ final class TxnExecutor {
 
   private KeyValue toChargedKeyValue(StoredRow row) {
     memory.chargeBytes(RangeReader.ROW_OVERHEAD_BYTES + row.key().length + row.value().length);
-    return EtcdMessages.toKeyValue(row);
+    return EtcdMessages.toKeyValue(row, leaseIds.applyAsLong(row));
   }
 
   private ResponseHeader.Builder createHeader() {

@@ -36,17 +36,20 @@ final class TxnValidator {
   }
 
   private final Identity identity;
+  private final boolean allowsLeases;
   private int totalOperationCount;
   private boolean hasWrite;
   private boolean hasLinearizableRead;
   private boolean hasLocalRead;
 
-  private TxnValidator(Identity identity) {
+  private TxnValidator(Identity identity, boolean allowsLeases) {
+    this.allowsLeases = allowsLeases;
     this.identity = identity;
   }
 
-  static Access validateRequest(TxnRequest request, Identity identity) {
-    TxnValidator validator = new TxnValidator(identity);
+  /** {@code allowsLeases} is false while a leader of 0.5.0, which ignores them, may execute it. */
+  static Access validateRequest(TxnRequest request, Identity identity, boolean allowsLeases) {
+    TxnValidator validator = new TxnValidator(identity, allowsLeases);
     validator.checkTransaction(request, 0);
     if (validator.hasWrite) {
       collectWrites(request);
@@ -102,7 +105,8 @@ final class TxnValidator {
     checkRange(put.getKey(), ByteString.EMPTY, Role.WRITER);
     requireCondition(!put.getIgnoreValue() || put.getValue().isEmpty(), EtcdErrors.VALUE_PROVIDED);
     if (put.getLease() != 0) {
-      throw EtcdErrors.createUnimplemented("leases");
+      requireCondition(!put.getIgnoreLease(), EtcdErrors.LEASE_PROVIDED);
+      requireCondition(allowsLeases, EtcdErrors.LEASES_NEED_UPGRADE);
     }
   }
 

@@ -1,17 +1,23 @@
 package io.revmirror.etcd.watch;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeCursor;
 import io.revmirror.engine.batch.ChangeType;
+import io.revmirror.engine.batch.LeaseChange;
+import io.revmirror.engine.lease.LeaseTable;
+import io.revmirror.engine.model.Lease;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.etcd.api.Event;
 import io.revmirror.etcd.api.KeyValue;
 import io.revmirror.etcd.api.WatchResponse;
 import io.revmirror.etcd.call.EtcdMessages;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes the events of one response. */
@@ -25,9 +31,9 @@ final class EventEncoder {
 
     private final long compactRevision;
 
-    PreviousRowsException(String message, long compactRevision) {
-      super(message);
-      this.compactRevision = compactRevision;
+    PreviousRowsException(long revision, long oldestRevision) {
+      super("the previous values of revision " + revision + " have expired");
+      compactRevision = oldestRevision + 1;
     }
 
     /** Returns the lowest revision at which a new watcher can start. */
@@ -38,13 +44,19 @@ final class EventEncoder {
 
   private final EncodedEvents.Selection selection;
   private final @Nullable EngineView view;
+  private final LeaseTable leases;
+
+  /** The attachments of the current commit, which precede its row changes. */
+  private final Map<ByteString, Long> leaseIdsByKey = new HashMap<>();
+
   private final List<EncodedEvents.Fragment> fragments = new ArrayList<>();
   private final List<Event> events = new ArrayList<>();
   private long responseBytes;
   private long fragmentBytes;
 
   /** {@code view} supplies the previous values, and is null if the selection has none. */
-  EventEncoder(EncodedEvents.Selection selection, @Nullable EngineView view) {
+  EventEncoder(EncodedEvents.Selection selection, @Nullable EngineView view, LeaseTable leases) {
+    this.leases = leases;
     this.selection = selection;
     this.view = view;
   }
@@ -54,9 +66,13 @@ final class EventEncoder {
     ChangeCursor cursor = batch.openCursor();
     int ordinal = 0;
     while (responseBytes < RESPONSE_TARGET_BYTES && cursor.nextCommit()) {
+      leaseIdsByKey.clear();
       for (; ordinal < selection.ordinals().length() && cursor.nextChange(); ordinal++) {
         if (selection.ordinals().get(ordinal)) {
           addEvent(cursor);
+        } else if (cursor.getType() == ChangeType.LEASE_CHANGE
+            && cursor.copyLeaseChange() instanceof LeaseChange.Attach(long leaseId, byte[] key)) {
+          leaseIdsByKey.put(UnsafeByteOperations.unsafeWrap(key), leaseId);
         }
       }
     }
@@ -74,16 +90,23 @@ final class EventEncoder {
     responseBytes += event.getSerializedSize();
   }
 
-  private @Nullable StoredRow findPreviousRow(ChangeCursor cursor) throws PreviousRowsException {
+  private @Nullable KeyValue findPreviousRow(ChangeCursor cursor) throws PreviousRowsException {
     if (view == null) {
       return null;
     }
     if (cursor.getRevision() <= view.getOldestRowRevision()) {
-      throw new PreviousRowsException(
-          "the previous values of revision " + cursor.getRevision() + " have expired",
-          view.getOldestRowRevision() + 1);
+      throw new PreviousRowsException(cursor.getRevision(), view.getOldestRowRevision());
     }
-    return view.getRowsAt(cursor.getRevision() - 1).getRow(cursor.copyKey());
+    StoredRow row = view.getRowsAt(cursor.getRevision() - 1).getRow(cursor.copyKey());
+    if (row == null) {
+      return null;
+    }
+    return EtcdMessages.toKeyValue(
+        row,
+        leases
+            .findLeaseIdAt(row, cursor.getRevision() - 1)
+            .orElseThrow(
+                () -> new PreviousRowsException(cursor.getRevision(), leases.getOldestRevision())));
   }
 
   private void finishFragment() {
@@ -95,10 +118,14 @@ final class EventEncoder {
     fragmentBytes = 0;
   }
 
-  private static Event createEvent(ChangeCursor cursor, @Nullable StoredRow previousRow) {
+  private Event createEvent(ChangeCursor cursor, @Nullable KeyValue previousRow) {
     Event.Builder event = Event.newBuilder();
     if (cursor.getType() == ChangeType.PUT_ROW) {
-      event.setKv(EtcdMessages.toKeyValue(cursor.copyRow()));
+      StoredRow row = cursor.copyRow();
+      event.setKv(
+          EtcdMessages.toKeyValue(
+              row,
+              leaseIdsByKey.getOrDefault(UnsafeByteOperations.unsafeWrap(row.key()), Lease.NO_ID)));
     } else {
       event
           .setType(Event.EventType.DELETE)
@@ -107,7 +134,6 @@ final class EventEncoder {
                   .setKey(ByteString.copyFrom(cursor.copyKey()))
                   .setModRevision(cursor.getRevision()));
     }
-    return (previousRow == null ? event : event.setPrevKv(EtcdMessages.toKeyValue(previousRow)))
-        .build();
+    return (previousRow == null ? event : event.setPrevKv(previousRow)).build();
   }
 }

@@ -212,7 +212,7 @@ final class WatcherGroup implements BatchSubscriber {
     }
     try (EngineView view =
         selection.includesPreviousRows() ? context.store().openLocalView() : null) {
-      return new EventEncoder(selection, view).encodeEvents(batch);
+      return new EventEncoder(selection, view, context.store().getLeases()).encodeEvents(batch);
     }
   }
 

@@ -87,7 +87,7 @@ class RangeReaderTest {
                 rows.stream()
                     .sorted(order == SortOrder.ASCEND ? ascending : ascending.reversed())
                     .limit(limit)
-                    .map(row -> toKeyValue(row, !keysOnly))
+                    .map(row -> toKeyValue(row, computeLeaseId(row), !keysOnly))
                     .toList());
       }
     }
@@ -117,6 +117,12 @@ class RangeReaderTest {
   }
 
   private ByteString readRange(ResponseMemory memory) {
-    return new RangeReader(request.build(), memory, false).readRange(engine.getWriterView(), null);
+    return new RangeReader(request.build(), memory, false, RangeReaderTest::computeLeaseId)
+        .readRange(engine.getWriterView(), null);
+  }
+
+  /** Half of the rows have a lease, whose field number is above that of the value. */
+  private static long computeLeaseId(StoredRow row) {
+    return row.key()[row.key().length - 1] % 2;
   }
 }

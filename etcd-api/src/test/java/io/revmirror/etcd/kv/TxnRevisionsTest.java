@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.StatusRuntimeException;
 import io.revmirror.engine.Engine;
+import io.revmirror.engine.lease.LeaseTable;
+import io.revmirror.engine.model.Lease;
 import io.revmirror.engine.store.OffHeapEngine;
 import io.revmirror.etcd.RandomRequests;
 import io.revmirror.etcd.api.EncodedTxnResponse;
@@ -44,7 +46,7 @@ class TxnRevisionsTest {
 
   /** Returns 1 if the executions were compared, and 0 if the leader would execute again. */
   private int compareExecutions(TxnRequest request) {
-    TxnValidator.validateRequest(request, Identity.LOOPBACK);
+    TxnValidator.validateRequest(request, Identity.LOOPBACK, true);
     long evaluatedRevision = state.getRevision();
     EncodedTxnResponse early = executeRequest(request, state.createDraft(1 << 20));
     for (int count = 0; count < OVERTAKING_COMMIT_COUNT; count++) {
@@ -64,11 +66,14 @@ class TxnRevisionsTest {
   }
 
   private EncodedTxnResponse executeRequest(TxnRequest request, CommitDraft draft) {
+    draft.openLeases(state);
     return state.readState(
         () ->
             new TxnExecutor(
                     engine.getWriterView(),
                     draft,
+                    new RowLeases(
+                        new LeaseTable(new byte[0], 0), draft, Lease.UNRESTRICTED_SCOPE_ID),
                     0,
                     List.of(),
                     new PageCounts(),

@@ -14,21 +14,33 @@ import io.revmirror.protocol.WireVersion;
  * @param minLogIndex the lowest acceptable log index. Only store nodes pass a positive value, and
  *     only they receive the manifest's attachment.
  * @param scope the keyspaces whose chunks the manifest lists
+ * @param includesLeases whether the attachment is to be the etcd leases, for a backup
  */
-public record ManifestRequest(long minRevision, long minLogIndex, Scope scope)
+public record ManifestRequest(
+    long minRevision, long minLogIndex, Scope scope, boolean includesLeases)
     implements SnapshotRequest, VersionedMessage {
   public ManifestRequest(long minRevision, long minLogIndex) {
     this(minRevision, minLogIndex, Scope.ALL);
   }
 
+  public ManifestRequest(long minRevision, long minLogIndex, Scope scope) {
+    this(minRevision, minLogIndex, scope, false);
+  }
+
   public static ManifestRequest readFrom(ByteReader reader, WireVersion version) {
     return new ManifestRequest(
-        reader.readVarLong(), reader.readVarLong(), ScopeField.readScope(reader, version));
+        reader.readVarLong(),
+        reader.readVarLong(),
+        ScopeField.readScope(reader, version),
+        version.isAtLeast(WireVersion.V0_6_0) && reader.readBoolean());
   }
 
   @Override
   public void writeTo(ByteWriter writer, WireVersion version) {
     writer.writeVarLong(minRevision).writeVarLong(minLogIndex);
     ScopeField.writeScope(scope, writer, version);
+    if (version.isAtLeast(WireVersion.V0_6_0)) {
+      writer.writeBoolean(includesLeases); // A cluster with a node of 0.5.0 has none.
+    }
   }
 }

@@ -16,6 +16,7 @@ import java.util.List;
  * @param peerPort the port on which this process serves chunks to other mirrors. With 0 it also
  *     fetches none from them.
  * @param scope the keyspaces to download
+ * @param includesLeases see {@link ManifestRequest}
  */
 public record DownloadOptions(
     List<Endpoint> nodes,
@@ -23,7 +24,8 @@ public record DownloadOptions(
     long minRevision,
     long minLogIndex,
     int peerPort,
-    Scope scope) {
+    Scope scope,
+    boolean includesLeases) {
   public DownloadOptions {
     // All downloads must order the nodes alike, so that they ask the same node for the same chunk.
     nodes = nodes.stream().distinct().sorted(Comparator.comparing(Endpoint::toString)).toList();
@@ -32,5 +34,15 @@ public record DownloadOptions(
   public DownloadOptions(
       List<Endpoint> nodes, Hello hello, long minRevision, long minLogIndex, int peerPort) {
     this(nodes, hello, minRevision, minLogIndex, peerPort, Scope.ALL);
+  }
+
+  public DownloadOptions(
+      List<Endpoint> nodes,
+      Hello hello,
+      long minRevision,
+      long minLogIndex,
+      int peerPort,
+      Scope scope) {
+    this(nodes, hello, minRevision, minLogIndex, peerPort, scope, false);
   }
 }

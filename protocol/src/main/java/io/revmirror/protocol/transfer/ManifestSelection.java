@@ -38,23 +38,30 @@ final class ManifestSelection {
   private final EventLoop loop;
   private final SourceConnections connections;
   private final int nodeCount;
+  private final boolean includesLeases;
   private final CompletableFuture<SnapshotManifest> result = new CompletableFuture<>();
   private final List<Offer> offers = new ArrayList<>();
   private final List<Failure> failures = new ArrayList<>();
 
   private boolean isSelected;
 
-  private ManifestSelection(EventLoop loop, SourceConnections connections, int nodeCount) {
+  private ManifestSelection(
+      EventLoop loop, SourceConnections connections, DownloadOptions options) {
     this.connections = connections;
     this.loop = loop;
-    this.nodeCount = nodeCount;
+    nodeCount = options.nodes().size();
+    includesLeases = options.includesLeases();
   }
 
   static CompletableFuture<SnapshotManifest> selectManifest(
       EventLoop loop, SourceConnections connections, DownloadOptions options) {
-    ManifestSelection selection = new ManifestSelection(loop, connections, options.nodes().size());
+    ManifestSelection selection = new ManifestSelection(loop, connections, options);
     ManifestRequest request =
-        new ManifestRequest(options.minRevision(), options.minLogIndex(), options.scope());
+        new ManifestRequest(
+            options.minRevision(),
+            options.minLogIndex(),
+            options.scope(),
+            options.includesLeases());
     for (Endpoint node : options.nodes()) {
       connections.sendRequest(
           node,
@@ -117,7 +124,7 @@ final class ManifestSelection {
   private void fetchAttachment(Offer offer, ByteWriter received) {
     connections.sendRequest(
         offer.node(),
-        new AttachmentRequest(offer.manifest().revision(), received.getSize()),
+        new AttachmentRequest(offer.manifest().revision(), received.getSize(), includesLeases),
         NodeSources.INITIAL_TIMEOUT_NANOS,
         reply -> {
           if (!(reply instanceof ChunkReply(byte[] part))) {

@@ -72,6 +72,7 @@ public final class CommitPipeline {
   private final Pacer pacer;
   private final IndexBackfill backfill;
   private final SchemaChecker schemaChecker;
+  private final LeaseManager leases;
   private final RowExpirer expirer;
   private final OperationScheduler scheduler;
 
@@ -104,9 +105,16 @@ public final class CommitPipeline {
             committer, batcher, sessions, pending, pacer, environment, coreLoop, worker);
     this.backfill =
         new IndexBackfill(pending, scheduler, config.maxCommitBytes(), environment::nanoTime);
+    this.leases =
+        new LeaseManager(state, pending.getLeases(), this::submitProcedure, environment::nanoTime);
     this.expirer =
         new RowExpirer(
-            state.getEngine(), pending, scheduler, config.maxCommitBytes(), environment.nanoTime());
+            state.getEngine(),
+            pending,
+            scheduler,
+            leases,
+            config.maxCommitBytes(),
+            environment.nanoTime());
     this.schemaChecker =
         new SchemaChecker(
             state.getEngine(), coreLoop, worker, environment::nanoTime, this::proposePrefixEntry);
@@ -208,6 +216,15 @@ public final class CommitPipeline {
       scheduler.enqueue(clientId, call);
     }
     return call.getFuture();
+  }
+
+  public LeaseManager getLeases() {
+    return leases;
+  }
+
+  /** Returns whether this node has ceased to lead in this pipeline's term. */
+  public boolean isClosed() {
+    return scheduler.isClosed();
   }
 
   /** Puts {@code mark} on the next batch. The future gives a revision that the mark covers. */

@@ -150,6 +150,7 @@ final class ProcedureCall<T> implements WriteOperation, BatchWaiter {
   private ChangeSet evaluateProcedure(PendingState state) {
     evaluatedRevision = state.getRevision();
     CommitDraft draft = state.createDraft(maxCommitBytes);
+    draft.openLeases(state);
     value = requireNonNull(procedure.execute(draft), "the procedure returned null");
     deletedRanges = draft.getEtcdDeletedRanges();
     ChangeSet changes = draft.buildChangeSet();

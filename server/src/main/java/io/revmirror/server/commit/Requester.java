@@ -27,7 +27,7 @@ public record Requester(
   public static Requester of(long clientId, Identity identity) {
     return new Requester(
         clientId,
-        computeScopeId(identity),
+        hashScope(identity.role().name(), identity),
         !identity.canReadAll(),
         identity,
         CommitAuthor.ofIdentity(identity.name()));
@@ -49,8 +49,9 @@ public record Requester(
         && session.getScopeId() != Session.NO_SCOPE;
   }
 
-  private static long computeScopeId(Identity identity) {
-    ByteWriter writer = new ByteWriter().writeString(identity.role().name());
+  /** Returns a positive hash of {@code qualifier} and the key prefixes of {@code identity}. */
+  public static long hashScope(String qualifier, Identity identity) {
+    ByteWriter writer = new ByteWriter().writeString(qualifier);
     identity.keyPrefixes().stream().sorted().distinct().forEach(writer::writeString);
     byte[] hash = Sha256.computeHash(writer.toByteArray());
     return (ByteBuffer.wrap(hash).getLong() >>> 1) | 1;

@@ -26,7 +26,8 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * Deletes the due rows of expiring indexes, for one leader. Confined to the core loop.
+ * Deletes the due rows of expiring indexes and of leases, for one leader. Confined to the core
+ * loop.
  *
  * <p>A <em>sweep</em> walks the due part of one index in {@link ExpiryStep}s, which are scheduled
  * and paced like a client's commits. The indexes are the only state, so a new leader just sweeps.
@@ -46,6 +47,7 @@ final class RowExpirer {
   private final Engine engine;
   private final PendingState pending;
   private final OperationScheduler scheduler;
+  private final LeaseManager leases;
   private final int maxCommitBytes;
   private final Set<Integer> sweptIndexIds = new HashSet<>();
   private long nextPollNanos;
@@ -54,11 +56,13 @@ final class RowExpirer {
       Engine engine,
       PendingState pending,
       OperationScheduler scheduler,
+      LeaseManager leases,
       int maxCommitBytes,
       long nowNanos) {
     this.engine = engine;
     this.pending = pending;
     this.scheduler = scheduler;
+    this.leases = leases;
     this.maxCommitBytes = maxCommitBytes;
     nextPollNanos = nowNanos;
   }
@@ -69,6 +73,7 @@ final class RowExpirer {
       return;
     }
     nextPollNanos = nowNanos + POLL_INTERVAL_NANOS;
+    leases.startExpiries(CLIENT_ID);
     for (IndexDefinition index : pending.getCatalog().definitions()) {
       if (index.spec().expiring() && index.isReady() && !sweptIndexIds.contains(index.id())) {
         clock.get().ifPresent(timeMillis -> startSweep(index, timeMillis));

@@ -1,6 +1,7 @@
 package io.revmirror.server.consensus;
 
 import io.revmirror.engine.Engine;
+import io.revmirror.engine.lease.LeaseTable;
 import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.cluster.ClusterHistory;
 import io.revmirror.protocol.cluster.Topology;
@@ -79,6 +80,10 @@ public final class RaftHandle {
 
   public long getCompactRevision() {
     return replica.getState().getCompactRevision();
+  }
+
+  public LeaseTable getLeases() {
+    return replica.getState().getLeases();
   }
 
   public List<SkippedRange> getSkippedRanges() {

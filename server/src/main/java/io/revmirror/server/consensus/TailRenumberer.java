@@ -7,11 +7,13 @@ import io.revmirror.engine.ViewExpiredException;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeBatchBuilder;
 import io.revmirror.engine.batch.CommitAuthor;
+import io.revmirror.engine.batch.LeaseChange;
 import io.revmirror.engine.batch.OriginSection;
 import io.revmirror.engine.disk.DiskTasks;
 import io.revmirror.engine.model.CommitOrigin;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.model.Lease;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.read.SkippedRange;
@@ -42,6 +44,8 @@ final class TailRenumberer {
 
   /** A commit ends with the row that reaches this size. */
   private static final int COMMIT_BYTES = 512 << 10;
+
+  private static final int ROW_OVERHEAD_BYTES = 16;
 
   private static final long FOLLOWER_RETRY_DELAY_NANOS = SECONDS.toNanos(1);
 
@@ -164,7 +168,10 @@ final class TailRenumberer {
     }
   }
 
-  /** A row keeps its version: a lower one would match an earlier write, a higher one a lost one. */
+  /**
+   * A row keeps its lease and its version: a lower one would match an earlier write, a higher one a
+   * lost one.
+   */
   private void proposeRows(Step step) {
     ReplicatedState state = replica.getState();
     BatchMetadata metadata =
@@ -178,14 +185,24 @@ final class TailRenumberer {
         state.listUnrecordedDeletions().forEach(builder::addEtcdDeletion);
       }
       revision++;
+      List<StoredRow> commitRows = new ArrayList<>();
+      int rowBytes = 0;
       do {
         StoredRow row = rows.next();
+        commitRows.add(row);
+        rowBytes += row.key().length + row.value().length + ROW_OVERHEAD_BYTES;
+        long leaseId = state.getLeases().findLeaseId(row);
+        if (leaseId != Lease.NO_ID) {
+          builder.addLeaseChange(new LeaseChange.Attach(leaseId, row.key()));
+        }
+      } while (rows.hasNext() && builder.getSizeBytes() + rowBytes < COMMIT_BYTES);
+      for (StoredRow row : commitRows) {
         long createRevision =
             SkippedRange.requiresRenumbering(row.createRevision(), ranges)
                 ? revision
                 : row.createRevision();
         builder.putRow(row.key(), row.value(), createRevision, row.version());
-      } while (rows.hasNext() && builder.getSizeBytes() < COMMIT_BYTES);
+      }
       OriginSection origins = new OriginSection();
       origins.addCommit(AUTHOR);
       byte[] originSection = origins.finishSection(context.environment().currentTimeMillis());

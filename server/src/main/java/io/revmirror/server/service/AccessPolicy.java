@@ -103,6 +103,9 @@ final class AccessPolicy {
       case Probe probe -> checkScope(probe.scope());
       case Subscribe subscribe -> checkScope(subscribe.scope());
       case FetchRequest fetch -> checkScope(fetch.scope());
+      case ManifestRequest manifest when manifest.includesLeases() ->
+          checkRole(identity, Role.ADMIN);
+      case AttachmentRequest part when part.includesLeases() -> checkRole(identity, Role.ADMIN);
       case ManifestRequest manifest -> checkScope(manifest.scope());
       case AttachmentRequest _, StatusRequest _ -> checkScope(Scope.ALL);
       case AdminRequest _ -> checkRole(identity, Role.ADMIN);

@@ -172,12 +172,13 @@ final class ClientConnection {
       case CheckpointRequest(boolean compactsHistory)
           when !compactsHistory
               && !connection.getWireVersion().isAtLeast(WireVersion.V0_6_0)
-              && store.getCatalog().exceedsFormatOf050() ->
+              && (store.getCatalog().exceedsFormatOf050()
+                  || raft.getLeases().getLeaseCount() > 0) ->
           connection.send(
               requestId,
               new Failure(
                   ErrorCode.PRECONDITION_FAILED,
-                  "a backup by 0.5.0 would omit the schemas, keyspaces and expiring indexes of this store; use revmirror 0.6.0"));
+                  "a backup by 0.5.0 would omit the schemas, keyspaces and expiring indexes, and the etcd leases, of this store; use revmirror 0.6.0"));
       case AdminRequest admin ->
           store
               .getAdmin()

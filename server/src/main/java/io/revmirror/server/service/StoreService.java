@@ -1,6 +1,7 @@
 package io.revmirror.server.service;
 
 import io.revmirror.engine.EngineView;
+import io.revmirror.engine.lease.LeaseTable;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
@@ -16,6 +17,7 @@ import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.protocol.security.Identity;
 import io.revmirror.server.admin.AdminService;
 import io.revmirror.server.commit.CommitPipeline;
+import io.revmirror.server.commit.LeaseManager;
 import io.revmirror.server.commit.Procedure;
 import io.revmirror.server.commit.ProcedureResult;
 import io.revmirror.server.consensus.Leadership;
@@ -253,6 +255,48 @@ public final class StoreService {
       long compactRevision, Runnable admissionCheck) {
     return callPipeline(
         pipeline -> pipeline.proposeCompactRevision(compactRevision, admissionCheck));
+  }
+
+  /** Returns the applied leases, which cover every opened view. */
+  public LeaseTable getLeases() {
+    return raft.getLeases();
+  }
+
+  public boolean isClusterUpgraded() {
+    return raft.isClusterUpgraded();
+  }
+
+  /** Runs {@code change} on the core loop, or fails with {@code NOT_LEADER}. */
+  public CompletableFuture<Long> changeLeases(
+      Function<LeaseManager, CompletableFuture<Long>> change) {
+    return callPipeline(pipeline -> change.apply(pipeline.getLeases()));
+  }
+
+  /**
+   * Runs {@code operation} on the core loop, and yields its result once a majority has confirmed
+   * that this node still leads. Otherwise it fails with {@code NOT_LEADER} or {@code NO_QUORUM}.
+   */
+  public <T> CompletableFuture<T> callLeases(Function<LeaseManager, T> operation) {
+    return callPipeline(
+        pipeline -> {
+          T value = operation.apply(pipeline.getLeases());
+          CompletableFuture<T> result = new CompletableFuture<>();
+          Consumer<Failure> onFailure =
+              failure -> result.completeExceptionally(new CommitException(failure));
+          raft.getReadBarrier()
+              .waitUntilCurrent(
+                  () -> {
+                    // A follower's read succeeds too, through the next leader.
+                    if (pipeline.isClosed()) {
+                      onFailure.accept(
+                          new Failure(ErrorCode.NOT_LEADER, "this node is no longer the leader"));
+                    } else {
+                      result.complete(value);
+                    }
+                  },
+                  onFailure);
+          return result;
+        });
   }
 
   /** Completes once local views include the committed {@code revision}, or else after 2 s. */

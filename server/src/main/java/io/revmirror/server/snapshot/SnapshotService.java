@@ -29,6 +29,7 @@ import io.revmirror.protocol.snapshot.ManifestRequest;
 import io.revmirror.protocol.snapshot.SnapshotRequest;
 import io.revmirror.protocol.transfer.BandwidthBudget;
 import io.revmirror.protocol.transfer.QueueMonitor;
+import io.revmirror.server.state.LeaseSection;
 import io.revmirror.server.stream.RetentionHolds;
 import java.util.Arrays;
 import java.util.List;
@@ -97,7 +98,7 @@ public final class SnapshotService {
 
   /**
    * Answers {@code request}. The caller has checked that the sender may read the scope of a
-   * manifest.
+   * manifest, and its leases.
    *
    * @param accessCheck returns a refusal or null. It runs again before a chunk is sent.
    */
@@ -210,7 +211,17 @@ public final class SnapshotService {
       manifest = manifest.withoutKeyspaceTable();
     }
     holds.renewHold(manifest.revision());
+    if (request.includesLeases()) {
+      return createManifestReply(manifest.withAttachment(readLeaseTable(checkpoint)));
+    }
     return createManifestReply(isForNode ? manifest : manifest.withAttachment(new byte[0]));
+  }
+
+  private static byte[] readLeaseTable(@Nullable Checkpoint checkpoint) {
+    return checkpoint == null
+        ? new byte[0]
+        : LeaseSection.readTable(
+            CheckpointAttachment.decode(checkpoint.getManifest()).stateAttachment());
   }
 
   private ManifestReply createManifestReply(SnapshotManifest manifest) {
@@ -225,11 +236,14 @@ public final class SnapshotService {
   }
 
   private Message findAttachmentPart(Identity identity, AttachmentRequest request) {
-    if (!identity.hasRole(Role.NODE)) {
+    if (!request.includesLeases() && !identity.hasRole(Role.NODE)) {
       return new Failure(ErrorCode.PERMISSION_DENIED, "only store nodes may request an attachment");
     }
     Checkpoint checkpoint = store.findByRevision(request.snapshotRevision());
-    byte[] attachment = checkpoint == null ? new byte[0] : checkpoint.getManifest().attachment();
+    byte[] attachment =
+        checkpoint == null || request.includesLeases()
+            ? readLeaseTable(checkpoint)
+            : checkpoint.getManifest().attachment();
     if (request.offset() >= attachment.length) {
       return new Failure(
           ErrorCode.SNAPSHOT_UNAVAILABLE,

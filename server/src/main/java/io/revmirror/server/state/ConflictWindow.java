@@ -75,7 +75,7 @@ public final class ConflictWindow {
           case PUT_INDEX -> catalog = catalog.withIndex(cursor.getIndexDefinition());
           case DROP_INDEX -> catalog = catalog.withoutIndex(cursor.getIndexId());
           case PUT_PREFIX_ENTRY -> catalog = catalog.withPrefixEntry(cursor.getPrefixEntry());
-          case ETCD_DELETION -> {}
+          case ETCD_DELETION, LEASE_CHANGE -> {}
         }
       }
     }

@@ -7,6 +7,7 @@ import io.revmirror.engine.batch.ChangeCursor;
 import io.revmirror.engine.batch.EtcdDeletion;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.engine.lease.LeaseTable;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.protocol.cluster.ClusterHistory;
 import io.revmirror.protocol.read.SkippedRange;
@@ -27,6 +28,7 @@ public final class ReplicatedState {
 
   private final Engine engine;
   private final SessionTable sessions;
+  private final LeaseTable leases;
   private final EtcdDeletionSet unrecordedDeletions = new EtcdDeletionSet();
   private final long conflictWindowBytes;
   private final long initialRevision;
@@ -54,6 +56,9 @@ public final class ReplicatedState {
   public ReplicatedState(Engine engine, byte[] attachment, long conflictWindowBytes) {
     this.engine = engine;
     ByteReader reader = new ByteReader(attachment);
+    this.leases =
+        new LeaseTable(
+            LeaseSection.readTable(attachment, reader), engine.getWriterView().getRevision());
     this.compactRevision = reader.hasRemaining() ? reader.readVarLong() : 0;
     this.sessions = new SessionTable(reader);
     List<SkippedRange> skippedRanges =
@@ -103,6 +108,7 @@ public final class ReplicatedState {
     ChangeCursor cursor = batch.openCursor();
     while (cursor.nextCommit()) {
       sessions.recordCommit(cursor.getTransactionId(), cursor.getRevision());
+      leases.applyCommit(cursor);
     }
     metadata.sessionChanges().forEach(sessions::applyChange);
     if (metadata.compactRevision() != 0) {
@@ -127,13 +133,23 @@ public final class ReplicatedState {
     ClusterHistory capturedHistory = history;
     List<EtcdDeletion> capturedDeletions = listUnrecordedDeletions();
     SessionTable copy = sessions.createCopy();
-    return () -> encodeAttachment(capturedRevision, copy, capturedHistory, capturedDeletions);
+    Supplier<byte[]> capturedLeases = leases.capture();
+    return () ->
+        LeaseSection.prependTable(
+            capturedLeases.get(),
+            encodeAttachment(capturedRevision, copy, capturedHistory, capturedDeletions));
   }
 
-  /** Returns the attachment of a restored cluster with {@code skippedRanges}. */
-  public static byte[] createRestoredAttachment(List<SkippedRange> skippedRanges) {
-    return encodeAttachment(
-        0, new SessionTable(), ClusterHistory.EMPTY.withSkippedRanges(skippedRanges), List.of());
+  /** Returns the attachment of a restored cluster with {@code skippedRanges} and leases. */
+  public static byte[] createRestoredAttachment(
+      List<SkippedRange> skippedRanges, byte[] leaseTable) {
+    return LeaseSection.prependTable(
+        leaseTable,
+        encodeAttachment(
+            0,
+            new SessionTable(),
+            ClusterHistory.EMPTY.withSkippedRanges(skippedRanges),
+            List.of()));
   }
 
   private static byte[] encodeAttachment(
@@ -170,6 +186,15 @@ public final class ReplicatedState {
   /** Returns a history that covers every visible revision. Thread-safe. */
   public ClusterHistory getHistory() {
     return history;
+  }
+
+  /** Returns the leases after the last applied batch. Thread-safe. */
+  public LeaseTable getLeases() {
+    return leases;
+  }
+
+  public long getAppliedRevision() {
+    return appliedRevision;
   }
 
   /** Returns the etcd deletions since the last commit. */

@@ -2,6 +2,7 @@ package io.revmirror.server.validation;
 
 import io.revmirror.engine.batch.ChangeBatchBuilder;
 import io.revmirror.engine.batch.EncodedChanges;
+import io.revmirror.engine.batch.LeaseChange;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.server.index.IndexEntryChange;
@@ -33,6 +34,7 @@ public final class ChangeSet {
   private final List<IndexEntryChange> entryChanges;
   private final CatalogChange catalogChange;
   private final IndexEntryUpdates entryUpdates;
+  private final List<LeaseChange> leaseChanges;
   private final @Nullable ChangeLayer layer;
   private final ChangedPositions positions;
   private final EncodedChanges encoded;
@@ -49,7 +51,7 @@ public final class ChangeSet {
       List<RowChange> rowChanges,
       List<IndexEntryChange> entryChanges,
       CatalogChange catalogChange) {
-    this(revision, rowChanges, entryChanges, catalogChange, IndexEntryUpdates.NONE);
+    this(revision, rowChanges, entryChanges, catalogChange, IndexEntryUpdates.NONE, List.of());
   }
 
   ChangeSet(
@@ -57,13 +59,15 @@ public final class ChangeSet {
       List<RowChange> rowChanges,
       List<IndexEntryChange> entryChanges,
       CatalogChange catalogChange,
-      IndexEntryUpdates entryUpdates) {
+      IndexEntryUpdates entryUpdates,
+      List<LeaseChange> leaseChanges) {
     this.revision = revision;
     this.evaluatedRevision = revision;
     this.evaluatedRowChanges = rowChanges;
     this.entryChanges = entryChanges;
     this.catalogChange = catalogChange;
     this.entryUpdates = entryUpdates;
+    this.leaseChanges = leaseChanges;
     this.layer = null;
     int positionBytes = 0;
     int valueBytes = 0;
@@ -96,6 +100,7 @@ public final class ChangeSet {
     entryChanges = source.entryChanges;
     catalogChange = source.catalogChange;
     entryUpdates = source.entryUpdates;
+    leaseChanges = source.leaseChanges;
     positions = source.positions;
     encoded = source.encoded;
     rowChangeCount = source.rowChangeCount;
@@ -128,6 +133,10 @@ public final class ChangeSet {
 
   public CatalogChange catalogChange() {
     return catalogChange;
+  }
+
+  List<LeaseChange> leaseChanges() {
+    return leaseChanges;
   }
 
   public IndexEntryUpdates entryUpdates() {
@@ -176,7 +185,7 @@ public final class ChangeSet {
   }
 
   public boolean isEmpty() {
-    return rowChangeCount == 0 && catalogChange.isEmpty();
+    return rowChangeCount == 0 && catalogChange.isEmpty() && leaseChanges.isEmpty();
   }
 
   public boolean changesCatalog() {
@@ -244,6 +253,9 @@ public final class ChangeSet {
   /** Encodes the changes in the order that keeps every index entry's row and tree present. */
   private void encodeChanges(ChangeBatchBuilder builder) {
     catalogChange.writeTo(builder);
+    for (LeaseChange change : leaseChanges) {
+      builder.addLeaseChange(change);
+    }
     for (IndexEntryChange change : entryChanges) {
       if (change.delta() < 0) {
         builder.removeIndexEntry(change.getTreeId(), change.indexKey(), change.key());

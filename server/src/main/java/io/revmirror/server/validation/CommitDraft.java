@@ -1,5 +1,7 @@
 package io.revmirror.server.validation;
 
+import static java.util.Objects.requireNonNull;
+
 import io.revmirror.engine.RowReader;
 import io.revmirror.engine.RowVisitor;
 import io.revmirror.engine.batch.EtcdDeletion;
@@ -42,6 +44,7 @@ public final class CommitDraft implements RowReader {
   private final List<RowChange> rangeDeletions = new ArrayList<>(0);
   private final List<KeyRange> etcdDeletedRanges = new ArrayList<>(0);
   private CatalogChange catalogChange = CatalogChange.NONE;
+  private @Nullable LeaseDraft leases;
 
   CommitDraft(RowReader base, IndexDeriver deriver, int maxCommitBytes, CostMeter meter) {
     this.meter = meter;
@@ -188,6 +191,16 @@ public final class CommitDraft implements RowReader {
     catalogChange = CatalogChange.ofPrefixEntry(getCatalog().prefixes(), entry);
   }
 
+  /** Returns the lease changes of a procedure's commit. */
+  public LeaseDraft getLeases() {
+    return requireNonNull(leases, "only the draft of a procedure has leases");
+  }
+
+  /** Enables {@link #getLeases}. {@code state} has created this draft. */
+  public void openLeases(PendingState state) {
+    leases = new LeaseDraft(this, state, commitRevision);
+  }
+
   /** Derives the index changes of all writes. The caller checks unique indexes. */
   public ChangeSet buildChangeSet() {
     // Later indexes and updates can give a row more entries than the commit limit admits at once.
@@ -211,7 +224,13 @@ public final class CommitDraft implements RowReader {
       }
     }
     rowChanges.addAll(rangeDeletions);
-    return new ChangeSet(commitRevision, rowChanges, entryChanges, catalogChange, updates);
+    return new ChangeSet(
+        commitRevision,
+        rowChanges,
+        entryChanges,
+        catalogChange,
+        updates,
+        leases == null ? List.of() : leases.getChanges());
   }
 
   private void deriveEntryChanges(
@@ -239,7 +258,7 @@ public final class CommitDraft implements RowReader {
     }
   }
 
-  private void chargeChange(int payloadBytes) {
+  void chargeChange(int payloadBytes) {
     meter.chargeChange(payloadBytes);
     budget.chargeChange(payloadBytes);
   }

@@ -2,6 +2,7 @@ package io.revmirror.server.validation;
 
 import io.revmirror.engine.RowReader;
 import io.revmirror.engine.RowVisitor;
+import io.revmirror.engine.batch.LeaseChange;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.StoredRow;
@@ -13,14 +14,22 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The rows and index ranges that one {@link Evaluation} has read. A write reads its row first. */
+/**
+ * The rows, leases and index ranges that one {@link Evaluation} has read. A write reads its row
+ * first.
+ */
 final class Dependencies {
   private final Set<HashedKey> keys = new HashSet<>();
+  private final Set<Long> leaseIds = new HashSet<>();
   private final List<ReadRange> unsortedRanges = new ArrayList<>();
   private SortedReads ranges = SortedReads.of(List.of(), List.of());
 
   void addRange(int space, KeyRange range) {
     unsortedRanges.add(new ReadRange(space, range));
+  }
+
+  void addLease(long leaseId) {
+    leaseIds.add(leaseId);
   }
 
   /** Must follow the last read and precede {@link #isChangedBy}. */
@@ -38,6 +47,11 @@ final class Dependencies {
     }
     for (IndexEntryChange change : commit.entryChanges()) {
       if (ranges.containsPosition(change.index().id(), change.buildPosition())) {
+        return true;
+      }
+    }
+    for (LeaseChange change : commit.leaseChanges()) {
+      if (leaseIds.contains(change.getLeaseId())) {
         return true;
       }
     }

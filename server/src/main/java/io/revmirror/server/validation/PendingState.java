@@ -38,6 +38,7 @@ public final class PendingState {
   private final @Nullable Dependencies dependencies;
 
   private final BackfillQueue backfillQueue;
+  private final PendingLeases leases;
   private final IndexEntryUpdateWindow updateWindow;
   private final ConflictWindow window;
   private final RemovalWindow removalWindow = new RemovalWindow();
@@ -78,6 +79,7 @@ public final class PendingState {
     this.prefixCatalogRevision = engine.getRevision();
     this.deriver = new IndexDeriver(catalog);
     this.backfillQueue = new BackfillQueue(catalog);
+    this.leases = new PendingLeases(state);
     this.updateWindow = new IndexEntryUpdateWindow(engine.getRevision());
   }
 
@@ -94,6 +96,7 @@ public final class PendingState {
     this.updateWindow = source.updateWindow;
     this.window = source.window;
     this.backfillQueue = source.backfillQueue.createSnapshot();
+    this.leases = source.leases;
 
     this.isClusterUpgraded = source.isClusterUpgraded;
     this.writeRestriction = source.writeRestriction;
@@ -181,6 +184,7 @@ public final class PendingState {
     changes.addCommit(commit);
     updateWindow.recordCommit(commit);
     removalWindow.recordCommit(commit);
+    leases.addCommit(commit);
     commitObserver.accept(commit);
     if (!commit.catalogChange().isEmpty()) {
       lastCatalogChangeRevision = commit.revision();
@@ -221,12 +225,23 @@ public final class PendingState {
     return revision >= lastCatalogChangeRevision;
   }
 
+  public PendingLeases getLeases() {
+    return leases;
+  }
+
+  void addLeaseDependency(long leaseId) {
+    if (dependencies != null) {
+      dependencies.addLease(leaseId);
+    }
+  }
+
   BackfillQueue getBackfillQueue() {
     return backfillQueue;
   }
 
   /** Drops the commits that the engine has published. */
   public void discardPublished() {
+    leases.discardApplied();
     changes.discardThrough(engine.getRevision());
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.lease.LeaseTable;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.engine.model.TransactionId;
@@ -76,6 +77,10 @@ final class TestLeader implements History, AutoCloseable {
 
   EngineView getView() {
     return engine.getWriterView();
+  }
+
+  LeaseTable getLeases() {
+    return state.getLeases();
   }
 
   ChangeBatch getLastBatch() {

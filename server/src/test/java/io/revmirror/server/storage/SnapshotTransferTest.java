@@ -163,7 +163,7 @@ class SnapshotTransferTest extends StorageTestBase {
     leader
         .storage
         .getSnapshotService()
-        .handleRequest(connection, 3, new AttachmentRequest(REVISION, 0), () -> null);
+        .handleRequest(connection, 3, new AttachmentRequest(REVISION, 0, false), () -> null);
     assertLastFailure(connection, ErrorCode.PERMISSION_DENIED);
   }
 

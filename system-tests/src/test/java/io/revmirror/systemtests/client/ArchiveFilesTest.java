@@ -1000,7 +1000,7 @@ class ArchiveFilesTest {
   }
 
   private static int loadValue(Disk disk, long revision) throws IOException {
-    try (Engine engine = ArchiveReader.open(disk, DIRECTORY).loadEngine(revision)) {
+    try (Engine engine = ArchiveReader.open(disk, DIRECTORY).loadState(revision).engine()) {
       return requireNonNull(engine.getWriterView().getValue(KEY))[0];
     }
   }

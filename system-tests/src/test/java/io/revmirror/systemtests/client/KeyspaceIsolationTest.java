@@ -188,7 +188,7 @@ class KeyspaceIsolationTest {
     SnapshotManifest manifest =
         SnapshotManifest.decode(
             ((ManifestReply) call(connection, new ManifestRequest(0, 0, SCOPE))).bytes());
-    assertThat(findErrorCode(connection, new AttachmentRequest(manifest.revision(), 0)))
+    assertThat(findErrorCode(connection, new AttachmentRequest(manifest.revision(), 0, false)))
         .isEqualTo(ErrorCode.PERMISSION_DENIED);
     assertServesOnlyChunksOf(manifest, connection);
     assertServesOnlyChunksOf(manifest, connectToFullPeer(manifest));

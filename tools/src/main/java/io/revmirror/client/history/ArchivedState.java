@@ -8,6 +8,7 @@ import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.disk.LocalDisk;
 import io.revmirror.engine.disk.SnapshotFileWriter;
+import io.revmirror.engine.lease.LeaseTable;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.snapshot.SnapshotWriter;
 import io.revmirror.protocol.read.SkippedRange;
@@ -23,10 +24,13 @@ public final class ArchivedState implements AutoCloseable {
   private final EngineView view;
   private final Catalog catalog;
   private final List<SkippedRange> skippedRanges;
+  private final LeaseTable leases;
 
-  ArchivedState(Engine engine, Catalog catalog, List<SkippedRange> skippedRanges) {
+  ArchivedState(
+      Engine engine, LeaseTable leases, Catalog catalog, List<SkippedRange> skippedRanges) {
     this.engine = engine;
     this.view = engine.openView();
+    this.leases = leases;
     this.catalog = catalog;
     this.skippedRanges = skippedRanges;
   }
@@ -70,7 +74,8 @@ public final class ArchivedState implements AutoCloseable {
             () -> SnapshotFileWriter.createUnlocked(new LocalDisk(), backupFile),
             () -> new SnapshotWriter(view),
             catalog.clusterId(),
-            new BackupAttachment(catalog.revocations(), skippedRanges).encode(),
+            new BackupAttachment(catalog.revocations(), skippedRanges, leases.capture().get())
+                .encode(),
             ForkJoinPool.commonPool(),
             ForkJoinPool.getCommonPoolParallelism()));
   }

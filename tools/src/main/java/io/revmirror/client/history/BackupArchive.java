@@ -7,7 +7,6 @@ import io.revmirror.client.history.model.WriterActivity;
 import io.revmirror.client.internal.history.ActivityTable;
 import io.revmirror.client.internal.history.ArchiveReader;
 import io.revmirror.client.internal.history.TimeBounds;
-import io.revmirror.engine.Engine;
 import io.revmirror.engine.disk.LocalDisk;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.snapshot.ZstdLibrary;
@@ -124,11 +123,12 @@ public final class BackupArchive {
 
   /** Loads the rows and indexes of {@code revision}, into as much memory as a mirror takes. */
   public ArchivedState loadState(long revision) throws IOException {
-    Engine engine = reader.loadEngine(revision);
+    ArchiveReader.State state = reader.loadState(revision);
     try {
-      return new ArchivedState(engine, reader.catalog(), reader.readSkippedRanges());
+      return new ArchivedState(
+          state.engine(), state.leases(), reader.catalog(), reader.readSkippedRanges());
     } catch (IOException | RuntimeException e) {
-      engine.close();
+      state.engine().close();
       throw e;
     }
   }

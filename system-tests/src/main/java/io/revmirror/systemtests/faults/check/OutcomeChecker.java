@@ -27,6 +27,13 @@ final class OutcomeChecker {
     for (Event.ExpiryObservation row : history.getEvents(Event.ExpiryObservation.class)) {
       verdict.recordCheck(Promise.P15_EXPIRY, row.wasDue(), "a row expired before its time", row);
     }
+    for (Event.LeaseObservation lease : history.getEvents(Event.LeaseObservation.class)) {
+      verdict.recordCheck(
+          Promise.P16_LEASE,
+          lease.isPresent() || lease.endNanos() >= lease.deadlineNanos(),
+          "a lease ended before its time",
+          lease);
+    }
     for (Event.ForbiddenRequest request : history.getEvents(Event.ForbiddenRequest.class)) {
       verdict.recordCheck(
           Promise.ACCESS_CONTROL, request.wasDenied(), "a forbidden request succeeded", request);

@@ -160,6 +160,14 @@ public sealed interface Event {
     }
   }
 
+  /**
+   * The state of an etcd lease or its key, as a call that ended at {@code endNanos} found it.
+   *
+   * @param deadlineNanos the start of its last acknowledged grant or renewal, plus its time to live
+   */
+  record LeaseObservation(long leaseId, boolean isPresent, long deadlineNanos, long endNanos)
+      implements Event {}
+
   /** The start of a fault. */
   record FaultStart(long timeNanos) implements Event {}
 

@@ -1,10 +1,12 @@
 package io.revmirror.systemtests.faults.worker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.etcd.jetcd.ByteSequence;
 import io.etcd.jetcd.Client;
+import io.etcd.jetcd.kv.GetResponse;
 import io.etcd.jetcd.kv.TxnResponse;
 import io.etcd.jetcd.op.Cmp;
 import io.etcd.jetcd.op.CmpTarget;
@@ -33,16 +35,20 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
 
 /** The load of a direct writer that uses the etcd API through jetcd. */
 final class EtcdWorkload implements Workload {
   private static final long CALL_TIMEOUT_SECONDS = 3;
+  private static final double LEASES_PER_SECOND = 5;
+  private static final int LEASE_TTL_SECONDS = 2;
   private static final Set<String> REFUSALS =
       Set.of("etcdserver: no leader", "etcdserver: too many requests");
 
   private final HistoryFile history;
   private final EtcdNamespace namespace;
+  private final EtcdNamespace leasedKeys;
   private final KeySpace keySpace;
   private final Client client;
   private final EtcdWatch watch;
@@ -51,6 +57,7 @@ final class EtcdWorkload implements Workload {
   EtcdWorkload(WorkerConfig config, HistoryFile history) throws IOException {
     this.history = history;
     namespace = new EtcdNamespace(config.namespace() + "/");
+    leasedKeys = new EtcdNamespace(config.namespace() + "-leased/");
     keySpace = config.keySpace();
     client =
         EtcdClients.createClient(
@@ -67,7 +74,9 @@ final class EtcdWorkload implements Workload {
 
   @Override
   public List<LoadGenerator> createWriteLoad(RandomGenerator seeds, double transactionsPerSecond) {
-    return List.of(new LoadGenerator(transactionsPerSecond, seeds.nextLong(), this::commitAndRead));
+    return List.of(
+        new LoadGenerator(transactionsPerSecond, seeds.nextLong(), this::commitAndRead),
+        new LoadGenerator(LEASES_PER_SECOND, seeds.nextLong(), this::raceLeaseRenewal));
   }
 
   @Override
@@ -98,6 +107,40 @@ final class EtcdWorkload implements Workload {
   @Override
   public void close() {
     client.close();
+  }
+
+  /** Renews a lease about when it ends, and then reads its key just before the new deadline. */
+  private void raceLeaseRenewal(RandomGenerator random) {
+    long ttlNanos = SECONDS.toNanos(LEASE_TTL_SECONDS);
+    long deadlineNanos = System.nanoTime() + ttlNanos;
+    long leaseId =
+        waitForReply("ETCD_LEASE", client.getLeaseClient().grant(LEASE_TTL_SECONDS))
+            .map(grant -> grant.getID())
+            .orElse(0L);
+    ByteSequence key = leasedKeys.encodeKey(Long.toHexString(leaseId));
+    PutOption option = PutOption.builder().withLeaseId(leaseId).build();
+    if (leaseId == 0
+        || waitForReply("ETCD_LEASE", client.getKVClient().put(key, key, option)).isEmpty()) {
+      return;
+    }
+    sleepUntil(deadlineNanos + MILLISECONDS.toNanos(random.nextInt(-1000, 100)));
+    long renewalNanos = System.nanoTime();
+    if (waitForReply("ETCD_LEASE", client.getLeaseClient().keepAliveOnce(leaseId)).isPresent()) {
+      deadlineNanos = renewalNanos + ttlNanos;
+    }
+    sleepUntil(deadlineNanos - MILLISECONDS.toNanos(random.nextInt(20, 300)));
+    Optional<GetResponse> rows = waitForReply("ETCD_LEASE", client.getKVClient().get(key));
+    if (rows.isPresent()) {
+      boolean isPresent = rows.get().getKvs().stream().anyMatch(row -> row.getLease() == leaseId);
+      history.appendEvent(
+          new Event.LeaseObservation(leaseId, isPresent, deadlineNanos, System.nanoTime()));
+    }
+  }
+
+  private static void sleepUntil(long deadlineNanos) {
+    while (deadlineNanos - System.nanoTime() > 0) {
+      LockSupport.parkNanos(deadlineNanos - System.nanoTime());
+    }
   }
 
   private Optional<List<RowState>> recordRange(Selection selection) {

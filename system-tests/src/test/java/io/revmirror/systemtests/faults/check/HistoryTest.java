@@ -295,6 +295,15 @@ final class HistoryTest {
   }
 
   @Test
+  void detectsLeaseThatEndsEarly() {
+    events.add(new Event.LeaseObservation(1, true, 10, 9));
+    events.add(new Event.LeaseObservation(1, false, 10, 10));
+    assertViolations();
+    events.add(new Event.LeaseObservation(1, false, 10, 9));
+    assertViolations(Promise.P16_LEASE);
+  }
+
+  @Test
   void detectsUnmirroredKeyThatReadsAsAbsent() {
     Selection absentKey = Selection.ofKey("other/absent");
     events.add(new Event.Scope(MIRROR, List.of(Items.KEY_PREFIX)));

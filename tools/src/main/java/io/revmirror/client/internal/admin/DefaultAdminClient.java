@@ -10,6 +10,7 @@ import io.revmirror.client.admin.RecoveryOptions;
 import io.revmirror.client.admin.RecoveryReport;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.Futures;
+import io.revmirror.engine.model.Scope;
 import io.revmirror.engine.snapshot.SnapshotManifest;
 import io.revmirror.engine.snapshot.ZstdLibrary;
 import io.revmirror.protocol.Endpoint;
@@ -449,7 +450,9 @@ public final class DefaultAdminClient extends AdminClient {
             hello,
             minRevision,
             0,
-            0);
+            0,
+            Scope.ALL,
+            /* includesLeases= */ true);
     return NodeCaller.translateFailure(
         SnapshotDownload.start(
                 environment,
@@ -464,7 +467,8 @@ public final class DefaultAdminClient extends AdminClient {
                             new BackupAttachment(
                                     new RevokedIdentities(
                                         StatusChecks.getRevokedNames(status, manifest.revision())),
-                                    skippedRanges)
+                                    skippedRanges,
+                                    manifest.attachment())
                                 .encode())))
             .getResult());
   }

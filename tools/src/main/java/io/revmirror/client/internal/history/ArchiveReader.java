@@ -13,6 +13,7 @@ import io.revmirror.engine.batch.ChangeCursor;
 import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.engine.disk.Disk;
 import io.revmirror.engine.disk.SnapshotFile;
+import io.revmirror.engine.lease.LeaseTable;
 import io.revmirror.engine.row.RowSlice;
 import io.revmirror.engine.snapshot.ChunkDescriptor;
 import io.revmirror.engine.snapshot.SnapshotManifest;
@@ -41,6 +42,9 @@ public record ArchiveReader(Disk disk, Path directory, Catalog catalog) {
   public interface SnapshotFunction<T> {
     T apply(SnapshotEntry snapshot) throws IOException;
   }
+
+  /** The content of one revision. */
+  public record State(Engine engine, LeaseTable leases) {}
 
   public static ArchiveReader open(Disk disk, Path directory) throws IOException {
     Catalog catalog =
@@ -169,8 +173,8 @@ public record ArchiveReader(Disk disk, Path directory, Catalog catalog) {
     }
   }
 
-  /** Returns an engine with the state at {@code revision}. The caller closes it. */
-  public Engine loadEngine(long revision) throws IOException {
+  /** Returns the state at {@code revision}. The caller closes its engine. */
+  public State loadState(long revision) throws IOException {
     return replayBatches(readSnapshotFor(revision, this::loadSnapshot), revision);
   }
 
@@ -227,10 +231,15 @@ public record ArchiveReader(Disk disk, Path directory, Catalog catalog) {
     return hasMismatch.get();
   }
 
-  private Engine loadSnapshot(SnapshotEntry snapshot) throws IOException {
+  private State loadSnapshot(SnapshotEntry snapshot) throws IOException {
     try (SnapshotFile file = openSnapshot(snapshot)) {
-      return Futures.joinFuture(
-          file.loadEngine(ForkJoinPool.commonPool(), ForkJoinPool.getCommonPoolParallelism()));
+      LeaseTable leases =
+          new LeaseTable(
+              BackupAttachment.decode(file.getManifest()).leaseTable(), snapshot.revision());
+      return new State(
+          Futures.joinFuture(
+              file.loadEngine(ForkJoinPool.commonPool(), ForkJoinPool.getCommonPoolParallelism())),
+          leases);
     } catch (CompletionException e) {
       if (e.getCause() instanceof IOException readFailure) {
         throw readFailure;
@@ -241,7 +250,8 @@ public record ArchiveReader(Disk disk, Path directory, Catalog catalog) {
     }
   }
 
-  private Engine replayBatches(Engine engine, long revision) throws IOException {
+  private State replayBatches(State state, long revision) throws IOException {
+    Engine engine = state.engine();
     try {
       forEachBatch(
           engine.getRevision(),
@@ -253,10 +263,15 @@ public record ArchiveReader(Disk disk, Path directory, Catalog catalog) {
                   "a vouch skipped revision %d; revision %d follows %d"
                       .formatted(revision, batch.getFirstRevision(), batch.getBaseRevision()));
             }
-            engine.apply(batch.getRevision() > revision ? batch.truncateTo(revision) : batch);
+            ChangeBatch replayed =
+                batch.getRevision() > revision ? batch.truncateTo(revision) : batch;
+            engine.apply(replayed);
             engine.publish();
+            for (ChangeCursor cursor = replayed.openCursor(); cursor.nextCommit(); ) {
+              state.leases().applyCommit(cursor);
+            }
           });
-      return engine;
+      return state;
     } catch (IOException | RuntimeException e) {
       engine.close();
       throw e;

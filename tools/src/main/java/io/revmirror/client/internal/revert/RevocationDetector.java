@@ -128,7 +128,7 @@ final class RevocationDetector {
       case DELETE_ABSENT_RANGE -> hasRecordedRange = true;
       case PUT_INDEX -> putIndex(cursor.getIndexDefinition());
       case DROP_INDEX -> indexesById.remove(cursor.getIndexId());
-      case ADD_INDEX_ENTRY, DELETE_ABSENT_KEY, ETCD_DELETION, PUT_PREFIX_ENTRY -> {}
+      case ADD_INDEX_ENTRY, DELETE_ABSENT_KEY, ETCD_DELETION, PUT_PREFIX_ENTRY, LEASE_CHANGE -> {}
     }
   }
 

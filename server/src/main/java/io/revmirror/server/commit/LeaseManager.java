@@ -1,0 +1,270 @@
+package io.revmirror.server.commit;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.revmirror.engine.batch.CommitAuthor;
+import io.revmirror.engine.model.CommitOrigin;
+import io.revmirror.engine.model.Lease;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.server.state.ReplicatedState;
+import io.revmirror.server.validation.CommitDraft;
+import io.revmirror.server.validation.CommitException;
+import io.revmirror.server.validation.LeaseDraft;
+import io.revmirror.server.validation.PendingLeases;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Grants, renews and ends the etcd leases, for one leader. Confined to the core loop.
+ *
+ * <p>Safety (P16): renewals are not replicated, so each leader starts every lease with its whole
+ * time to live, on its own monotonic clock. A caller acknowledges a renewal only once a majority
+ * has confirmed this leader after it, so any later leader starts later. An expiry checks its
+ * deadline in the step that accepts it, so an earlier renewal always wins.
+ */
+public final class LeaseManager {
+  /** A lease with more keys, or whose keys do not fit a commit, ends in several commits. */
+  private static final int MAX_STEP_KEY_COUNT = 4096;
+
+  private static final int MAX_RUNNING_EXPIRY_COUNT = 256;
+
+  /** {@link CommitPipeline#submitProcedure}. */
+  @FunctionalInterface
+  interface Submitter {
+    CompletableFuture<ProcedureResult<Boolean>> submitProcedure(
+        long clientId, int requestBytes, Procedure<Boolean> procedure);
+  }
+
+  /**
+   * Who asks for a change.
+   *
+   * @param admissionCheck see {@link Procedure#checkAdmission}
+   */
+  public record LeaseCaller(
+      long clientId, long scopeId, CommitAuthor author, Runnable admissionCheck) {}
+
+  /** {@code revision} has the grant of {@code lease}. */
+  public record LeaseStatus(@Nullable Lease lease, long remainingSeconds, long revision) {}
+
+  /** {@code deadlineMillis} counts from the start of this leader. */
+  private record Timer(Lease lease, long deadlineMillis) {}
+
+  private final ReplicatedState state;
+  private final PendingLeases pending;
+  private final Submitter submitter;
+  private final LongSupplier nanoClock;
+  private final long startNanos;
+
+  /** One for each lease whose grant has been applied. */
+  private final Map<Long, Timer> timersByLeaseId = new HashMap<>();
+
+  /** The timers whose expiry is not running. */
+  private final NavigableSet<Timer> waitingTimers =
+      new TreeSet<>(
+          Comparator.comparingLong(Timer::deadlineMillis)
+              .thenComparingLong(timer -> timer.lease().id()));
+
+  private int runningExpiryCount;
+
+  LeaseManager(
+      ReplicatedState state, PendingLeases pending, Submitter submitter, LongSupplier nanoClock) {
+    this.state = state;
+    this.pending = pending;
+    this.submitter = submitter;
+    this.nanoClock = nanoClock;
+    startNanos = nanoClock.getAsLong();
+    state.getLeases().listLeases().forEach(this::startTimer);
+  }
+
+  /** The future gives the revision of the grant. */
+  public CompletableFuture<Long> grantLease(LeaseCaller caller, Lease lease) {
+    return submitChange(
+            caller,
+            leases -> {
+              leases.grantLease(lease);
+              return true;
+            })
+        .thenApply(
+            result -> {
+              startTimer(lease);
+              return result.revision();
+            });
+  }
+
+  /**
+   * Deletes the keys of a lease, and then the lease. The future gives the last revision of that.
+   */
+  public CompletableFuture<Long> revokeLease(LeaseCaller caller, long leaseId) {
+    Lease lease = pending.findLease(leaseId);
+    if (lease == null) {
+      // The answer waits for the commit that has dropped it, and for a majority.
+      return submitChange(caller, _ -> true)
+          .thenCompose(_ -> CompletableFuture.failedFuture(LeaseDraft.createNotFound()));
+    }
+    LeaseDraft.requireAccess(lease, caller.scopeId());
+    return runRevocation(caller, lease, MAX_STEP_KEY_COUNT);
+  }
+
+  /** Restarts the time to live of an active lease. The result has no lease for any other. */
+  public LeaseStatus renewLease(long leaseId, long scopeId) {
+    Lease lease = findLease(leaseId, scopeId).lease();
+    // An accepted revocation can no longer be withdrawn.
+    if (lease == null || lease.isEnding() || !lease.equals(pending.findLease(leaseId))) {
+      return new LeaseStatus(null, 0, state.getAppliedRevision());
+    }
+    startTimer(lease);
+    return new LeaseStatus(lease, lease.ttlSeconds(), state.getAppliedRevision());
+  }
+
+  /** Returns the applied lease, if there is one. */
+  public LeaseStatus findLease(long leaseId, long scopeId) {
+    Lease lease = state.getLeases().findLease(leaseId);
+    Timer timer = timersByLeaseId.get(leaseId);
+    if (lease == null || timer == null) {
+      return new LeaseStatus(null, 0, state.getAppliedRevision());
+    }
+    LeaseDraft.requireAccess(lease, scopeId);
+    long remainingMillis =
+        lease.isEnding() ? 0 : Math.max(0, timer.deadlineMillis() - getElapsedMillis());
+    return new LeaseStatus(
+        lease, MILLISECONDS.toSeconds(remainingMillis), state.getAppliedRevision());
+  }
+
+  /** Starts to end the leases that are due, as the client {@code clientId} of the scheduler. */
+  void startExpiries(long clientId) {
+    List<Timer> dueTimers = new ArrayList<>();
+    while (runningExpiryCount < MAX_RUNNING_EXPIRY_COUNT
+        && !waitingTimers.isEmpty()
+        && isDue(waitingTimers.first())) {
+      dueTimers.add(waitingTimers.removeFirst());
+      runningExpiryCount++;
+    }
+    dueTimers.forEach(timer -> runExpiry(clientId, timer));
+  }
+
+  private void runExpiry(long clientId, Timer timer) {
+    long leaseId = timer.lease().id();
+    Runnable renewalCheck =
+        () -> {
+          if (!timer.equals(timersByLeaseId.get(leaseId))) {
+            throw new CommitException(ErrorCode.PRECONDITION_FAILED, "the lease has been renewed");
+          }
+        };
+    CommitAuthor author = CommitAuthor.STORE.withReason(CommitOrigin.describeLeaseExpiry(leaseId));
+    LeaseCaller caller =
+        new LeaseCaller(clientId, Lease.UNRESTRICTED_SCOPE_ID, author, renewalCheck);
+    var _ =
+        runRevocation(caller, timer.lease(), MAX_STEP_KEY_COUNT)
+            .whenComplete(
+                (_, error) -> {
+                  runningExpiryCount--;
+                  if (error == null) {
+                    startExpiries(clientId);
+                  } else if (timer.equals(timersByLeaseId.get(leaseId))) {
+                    waitingTimers.add(timer); // The next poll tries again.
+                  }
+                });
+  }
+
+  private CompletableFuture<Long> runRevocation(LeaseCaller caller, Lease lease, int maxKeyCount) {
+    CompletableFuture<ProcedureResult<Boolean>> step =
+        submitChange(
+            caller,
+            leases ->
+                !isSameGrant(lease, leases.findLease(lease.id()))
+                    || leases.tryRevokeLease(lease, maxKeyCount));
+    return step.handle((_, _) -> step.isCompletedExceptionally())
+        .thenCompose(
+            hasFailed -> {
+              if (hasFailed) {
+                return retryRevocation(caller, lease, maxKeyCount, step.exceptionNow());
+              }
+              if (!step.resultNow().value()) {
+                return runRevocation(caller, lease, maxKeyCount);
+              }
+              stopTimer(lease);
+              return CompletableFuture.completedFuture(step.resultNow().revision());
+            });
+  }
+
+  /** Large rows, and rows with many index entries, allow only smaller commits. */
+  private CompletableFuture<Long> retryRevocation(
+      LeaseCaller caller, Lease lease, int maxKeyCount, Throwable error) {
+    if (error instanceof CommitException refusal
+        && refusal.getCode() == ErrorCode.COMMIT_TOO_LARGE
+        && maxKeyCount > 1) {
+      return runRevocation(caller, lease, maxKeyCount / 2);
+    }
+    Lease applied = state.getLeases().findLease(lease.id());
+    if (applied != null && applied.isEnding()) {
+      startTimer(applied); // An expiry completes what its caller has abandoned.
+    }
+    return CompletableFuture.failedFuture(error);
+  }
+
+  private CompletableFuture<ProcedureResult<Boolean>> submitChange(
+      LeaseCaller caller, Predicate<LeaseDraft> change) {
+    return submitter.submitProcedure(
+        caller.clientId(),
+        /* requestBytes= */ 0,
+        new Procedure<>() {
+          @Override
+          public Boolean execute(CommitDraft draft) {
+            return change.test(draft.getLeases());
+          }
+
+          @Override
+          public void checkAdmission() {
+            caller.admissionCheck().run();
+          }
+
+          @Override
+          public CommitAuthor getAuthor() {
+            return caller.author();
+          }
+        });
+  }
+
+  private void startTimer(Lease lease) {
+    // The added millisecond makes up for the truncation of the elapsed time.
+    long deadlineMillis =
+        lease.isEnding() ? 0 : getElapsedMillis() + 1 + SECONDS.toMillis(lease.ttlSeconds());
+    Timer timer = new Timer(lease, deadlineMillis);
+    Timer previous = timersByLeaseId.put(lease.id(), timer);
+    if (previous != null) {
+      waitingTimers.remove(previous);
+    }
+    waitingTimers.add(timer);
+  }
+
+  private void stopTimer(Lease lease) {
+    Timer timer = timersByLeaseId.get(lease.id());
+    if (timer != null && isSameGrant(lease, timer.lease())) {
+      timersByLeaseId.remove(lease.id());
+      waitingTimers.remove(timer);
+    }
+  }
+
+  private static boolean isSameGrant(Lease lease, @Nullable Lease other) {
+    return other != null && other.nonce() == lease.nonce();
+  }
+
+  private boolean isDue(Timer timer) {
+    return timer.deadlineMillis() <= getElapsedMillis();
+  }
+
+  private long getElapsedMillis() {
+    return NANOSECONDS.toMillis(nanoClock.getAsLong() - startNanos);
+  }
+}
