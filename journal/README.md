@@ -30,7 +30,8 @@ the performance targets, which are [under Measurements](#measurements).
 - [expiry](expiry.md): The leader deletes the due rows of an index by the time that a majority's clocks have shown.
 - [leases](leases.md): A lease is attached to a row version in a table beside the engine, its changes are commits, and only the leader has timers.
 - [prefix-catalog](prefix-catalog.md): Keyspaces and schemas live in the engine's catalog, encoded as an index definition that 0.5.0 ignores.
-- [checkpoints](checkpoints.md): Pace checkpoints and sync them in small steps; downloads retain the history that follows them.
+- [checkpoints](checkpoints.md): Pace checkpoints, sync them in small steps, and space them by the data and the log rate; downloads retain the history that follows them.
+- [large-stores](large-stores.md): Bounds on held history grow with the data, and every long operation was timed at 50 million rows.
 - [snapshot-format](snapshot-format.md): Use independent zstd chunks that load in parallel, and store each index member as its row's rank.
 - [background-priority](background-priority.md): Threads that write or load chunks yield often, instead of running at a lower priority.
 - [quotas](quotas.md): Each node reports its memory and disk limits, and the leader refuses growing writes before they are exhausted.
@@ -108,7 +109,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [slow-followers](slow-followers.md): A mirror both leaves a slow source and fetches overdue batches from a second node.
 - [delay-measurement](delay-measurement.md): One window of percentiles serves source choice, leader placement and snapshot pacing; rules without a gain are deleted.
 - [reload-storm](reload-storm.md): Followers refer loading mirrors to earlier ones, so that a fleet costs the store about one snapshot.
-- [snapshot-congestion-control](snapshot-congestion-control.md): Snapshots take the bandwidth that commits leave, judged by the delay of pings.
+- [snapshot-congestion-control](snapshot-congestion-control.md): Snapshots take the bandwidth that commits leave, judged by the delay of pings above their noise.
 - [keyspaces](keyspaces.md): A node derives a keyspace's stream from each batch and its snapshot from the checkpoint, and masks the history hash.
 - [partial-mirrors](partial-mirrors.md): One wrapper refuses every read outside the keyspaces; a new JVM and wake-ups, not the data, bound its start and CPU use.
 - [mirror-cache](mirror-cache.md): Keep periodic snapshots and a log of batches, so that the cache survives a crash.

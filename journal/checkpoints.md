@@ -74,3 +74,35 @@ previous one, at most 30 s. `compact` and `backup` wait that long too, and a loa
 Not built then: [staggering](synchronized-stalls.md), because a node that starts later pins its view longer and offers the snapshot later; and recycled files.
 Deleting in steps of 1 MiB had a sync p99 of 2.0 ms in one run, but was no better in a C model (4.2 and 5.2 against 4.4 and 3.3 ms),
 so the step is unchanged.
+
+## Spacing by the log rate
+
+A checkpoint every eighth of the data rewrites a growing store about ten times. A load of 20 million rows wrote twice the log's bytes that way, and from 25,000
+transactions a second the nodes wrote without a pause. That also made their checkpoints differ: a slow node skipped requests, or finished the last one 22 s after the
+others, because it first had to complete an obsolete one. Meanwhile it could serve no download.
+
+Two costs pull against each other. By [`CheckpointCost`](../bench/src/test/java/io/revmirror/bench/drivers/CheckpointCost.java) on 3 million fleet rows, four runs on a busy machine:
+
+| Part | ns a row |
+|---|---|
+| Delimiting | 110, 66, 59, 55 |
+| Encoding, with zstd and SHA-256 | 865, 722, 669, 633 |
+| Bare zstd level 1 on the same chunks | 573, 485, 440, 407 |
+| Bare SHA-256 | 47, 38, 37, 36 |
+
+So a checkpoint costs 5 ns for each byte of data, within 1.6 times its bound, and replaying costs 15 to 28 ns for each byte of log. One checkpoint cannot get much cheaper:
+a faster zstd level would enlarge the snapshot, whose size bounds a fleet's cold start, and all replicas must write identical chunks. Reusing unchanged chunks fails under
+scattered updates, which touch each of them. Neither was built.
+
+| Rule | Checkpoints' CPU time, by calculation | Longest log | Verdict |
+|---|---|---|---|
+| An eighth of the data | 40 ns a log byte, twice the applying | 375 MB at 20 million rows | Before |
+| Half of the data | 10 ns | 1.5 GB, even at 6,000 transactions a second and long after a load | Rejected: every cold mirror would replay up to 23 s |
+| **A tenth of a core, between those two** | At most the larger of 10 ns a log byte and a tenth of a core | 375 MB up to 7,500 transactions a second; 1.5 GB only while the rate lasts | Kept |
+
+- The rule uses the rate of the last second, so a checkpoint follows 3 to 5 s after a job. That needs a timer, so the trigger left the batcher for the leader's tick.
+- The price is a longer replay while the rate lasts: by those figures 19 s at 25,000 transactions a second, and 43 s at the worst moment of an import of 20 million rows.
+- A node near its disk quota writes checkpoints at revisions of its own. The leader now asks at an eighth of the least quota, which is earlier.
+- A node stops pacing once a download holds the revision that it is writing. Abandoning an obsolete write was rejected: a node that is always slower would never finish one.
+
+[Large stores](large-stores.md) has the measured effect.
