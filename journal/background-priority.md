@@ -33,3 +33,21 @@ Compression is now streamed in blocks of 128 KiB, about 0.3 ms each. The ratio s
 The effect on a real cluster's p99 has not been measured. An [earlier attempt](checkpoints.md) at yielding showed no gain at a load
 average of 55 to 135. The checkpoint's syncs still share the log's disk, and nodes still write at the same time: with staggering, a
 download would have one source, and a mirror would still meet the checkpoints of the leader and of its follower.
+
+## Several loads on one machine
+
+On separate machines, each 8-core VM ran one serving mirror and four cold ones of 20 million rows. Yielding did not protect the serving one: it ends 5 ms into a chunk,
+and with 20 runnable threads the first preemption lasts longer. The serving loop needs 0.18 to 0.27 core. On VMs that also lost 3 to 4 cores to steal, it fell 9 s behind,
+and the retry locks that it held delayed the whole fleet: 14,433 transactions failed, and 1,510 reads were refused.
+
+Those threads gained nothing, because the machine was saturated. A download now loads one more chunk at a time than the cores that its whole process got in the last 200 ms.
+Judging by the load threads' own CPU time was rejected: an application with 50 busy threads would then slow the load of its own mirror sevenfold.
+
+[`time-cold-mirrors`](drivers/time-cold-mirrors) with 6 million rows, on 4 cores that also ran the node and other work; three alternated runs:
+
+| Cold mirrors | Seconds before | After | A busy thread's share of a core before | After |
+|---|---|---|---|---|
+| 2 | 11.4, 9.0, 9.3 | 11.8, 9.2, 9.9 | 58%, 53%, 51% | 63%, 76%, 75% |
+| 1 | 5.2, 5.1, 5.1 | 5.4, 5.9, 4.7 | 86%, 85%, 89% | 93%, 93%, 88% |
+
+The compiler's threads still compete: a cold mirror of that run took about 27 CPU s to load, 15 to compile, 7 to replay and 3.5 to fault in its memory.

@@ -102,7 +102,8 @@ scattered updates, which touch each of them. Neither was built.
 
 - The rule uses the rate of the last second, so a checkpoint follows 3 to 5 s after a job. That needs a timer, so the trigger left the batcher for the leader's tick.
 - The price is a longer replay while the rate lasts: by those figures 19 s at 25,000 transactions a second, and 43 s at the worst moment of an import of 20 million rows.
-- A node near its disk quota writes checkpoints at revisions of its own. The leader now asks at an eighth of the least quota, which is earlier.
+- A node near its disk quota writes checkpoints at revisions of its own. The leader now asks at three quarters of that log size. A first version asked at an eighth of
+  the quota. On machines with a quota of 3.4 GB that was every 420 MB, so a load of 20 million rows still wrote nine checkpoints, and two nodes skipped one.
 - A node stops pacing once a download holds the revision that it is writing. Abandoning an obsolete write was rejected: a node that is always slower would never finish one.
 
 [Large stores](large-stores.md) has the measured effect.

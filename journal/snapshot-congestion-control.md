@@ -77,3 +77,44 @@ The other two cases passed all 60 seeds before and after. With 60 downloads on l
 (96%) and 12.1 ms (78%), like variant 5 above. The bound has not been timed on real machines.
 
 The test requires 50% of the shared hosts' links, because it measures the second second, before the rates have converged: the 60 seeds got 51 to 83%.
+
+## Noise that is no queue
+
+On hosts with CPU steal, 60 cold mirrors took 145 and 244 s, with [idle links and cores](time-at-full-size.md). `ReloadStormTable` now adds noise to all machines, 3 s before the downloads.
+The kernel at hand has no netem, so there is no figure with real packets. Cells are the share of links of 215 MB/s, and the p99 in ms before / during 60 downloads, over three seeds:
+
+| Bottleneck, noise | Before | Noise from 3 spreads alone | **Spreads above a floor** |
+|---|---|---|---|
+| Nodes' uplinks, none | 94%; 8.4 / 10.6 | 95%; 8.4 / 10.7 | 96%; 8.5 / 11.0 |
+| The same, 4 ms of jitter | **12%**; 26 / 25 | 78-89%; 26 / 27. With 2 spreads 14% | 78-81%; 25 / 30 |
+| The same, stalls of 3 ms | 74-75%; 19 / 23 | | 84-85%; 20 / 25 |
+| The same, stalls of 25 ms | 67-74%; 100 / 114 | | 75-77%; 98 / 126 |
+| The same, jitter and stalls | | 73-77%; 34 / 41 | 64-72%; 37 / 42 |
+| One link to all, none | 94-95%; 11.2-11.5 [earlier](delay-measurement.md) | 93-94%; 8.4 / 12.1 | 95-96%; 8.6 / 11.1 |
+| The same, jitter | | 90-91%; 27 / 28 | 88-89%; 25 / 29 |
+| Hosts with 15 downloads each, none | 90-92%; 12.1-13.9 earlier | 92-93%; 8.4 / 18.1 | 91-93%; 8.2 / **18.2** |
+| The same, jitter | | 84-89%; 26 / 34 | 75-81%; 25 / 34 |
+| Hosts with 4 downloads each, none | | | 96-97%; 8.4 / 12.2 |
+
+- I expected stalls to be the cause, but they cost little more than the time they take. Jitter is: it lifts the least of several round trips above the baseline for good, and the rate
+  falls until half a chunk's transfer time covers it.
+- The *spread* is the median less the minimum of the filter's samples, which a queue leaves small. Alone it has a cliff between 2 and 3 spreads, and misses a delay that shifts all round trips.
+  The floor, the 10th percentile of the last 256 delays, covers that. The filter of three samples needs 4 spreads, and that of six 2.
+- **The price:** 15 senders at 90% of one link make a queue that looks like jitter. The nodes used to back off from it by accident; now only the downloads' own half chunks bound it.
+  A quarter of a chunk lowered that p99 to 14-16 ms, but healthy mirrors beside faulty peers then needed 7.4 and 7.8 s in `ReloadStormTest`, whose limit is 7.0.
+- Pauses of all senders at the same wall-clock time would measure the noise directly. They were not built.
+
+A leader that logs under 32 KB/s now serves like a follower, which adds a fifth link when a whole fleet starts. Under load it still sends nothing: four links carry 60 copies in about 35 s.
+
+### On separate machines, at 10d7da6f
+
+Five nodes and 15 VMs of 8 vCPUs, each with one serving and four cold mirrors of 20 million rows, under 6,000 transactions a second. One run each, before the
+[limit on load threads](background-priority.md#several-loads-on-one-machine). Several VMs lost 2 to 4 cores to steal.
+
+| Case | First, median and last mirror | The store sent | Failed transactions |
+|---|---|---|---|
+| Without peers | 35, 54, 124 s | 40.8 GB, and 1.1 GB/s for the 20 s in which all mirrors were loading | 14,433 |
+| With peers | 39, 55, 87 s | 0.86 GB | 15,296 |
+
+The links no longer bound the start. The mirrors' VMs had 0.0 to 0.3 idle cores, and at about 55 CPU s each, four mirrors need 32 s there even without steal. One node with 4 cores of steal
+still fell to 1 to 8 MB/s for 15 s.

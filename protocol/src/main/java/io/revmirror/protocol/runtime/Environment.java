@@ -5,6 +5,7 @@ import io.revmirror.protocol.security.CertificateStatus;
 import io.revmirror.protocol.security.TlsReloader;
 import io.revmirror.protocol.trace.ProcessActivity;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
 
 /**
@@ -20,6 +21,11 @@ public interface Environment extends AutoCloseable {
 
   default int getProcessorCount() {
     return Runtime.getRuntime().availableProcessors();
+  }
+
+  /** Returns the CPU time of all threads of this process, if it is known. It may block. */
+  default OptionalLong readProcessCpuNanos() {
+    return OptionalLong.empty();
   }
 
   /** Returns the counters of this process, which only traces report. */

@@ -9,8 +9,10 @@ import io.revmirror.protocol.security.TlsConfig;
 import io.revmirror.protocol.security.TlsReloader;
 import io.revmirror.protocol.trace.ProcessActivity;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadFactory;
@@ -78,6 +80,13 @@ public final class SystemEnvironment implements Environment {
   @Override
   public long currentTimeMillis() {
     return System.currentTimeMillis();
+  }
+
+  @Override
+  public OptionalLong readProcessCpuNanos() {
+    return ProcessHandle.current().info().totalCpuDuration().stream()
+        .mapToLong(Duration::toNanos)
+        .findAny();
   }
 
   @Override

@@ -13,6 +13,8 @@ import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.protocol.snapshot.ChunkRedirect;
 import io.revmirror.protocol.snapshot.HoldRequest;
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -148,6 +150,10 @@ public final class SnapshotDownload<T> {
     private final PeerSources peers;
     private final ChunkFetcher fetcher;
     private final TransferPacer pacer;
+    private final LoadConcurrency concurrency =
+        new LoadConcurrency(environment::nanoTime, environment::readProcessCpuNanos);
+    private final Queue<ChunkFetcher.FetchedChunk> fetchedChunks = new ArrayDeque<>();
+    private int activeLoadCount;
     private boolean isWaitingForBudget;
     private int requestedCount;
     private int loadedCount;
@@ -177,10 +183,26 @@ public final class SnapshotDownload<T> {
 
     @Override
     public void onChunk(ChunkFetcher.FetchedChunk chunk) {
+      fetchedChunks.add(chunk);
       fillWindow();
+      startLoads();
+    }
+
+    private void startLoads() {
+      while (!fetchedChunks.isEmpty()
+          && activeLoadCount < concurrency.getLimit()
+          && !result.isDone()) {
+        startLoad(fetchedChunks.remove());
+      }
+    }
+
+    private void startLoad(ChunkFetcher.FetchedChunk chunk) {
+      activeLoadCount++;
       continueWith(
           DiskTasks.submitTask(workers, () -> loadChunk(chunk)),
           isValid -> {
+            activeLoadCount--;
+            startLoads();
             if (isValid) {
               loadedCount++;
               loadedBytes.addAndGet(chunk.bytes().length);
@@ -201,6 +223,10 @@ public final class SnapshotDownload<T> {
     }
 
     private boolean loadChunk(ChunkFetcher.FetchedChunk chunk) throws IOException {
+      // A store node does not yield, and its threads also wait for its disk.
+      if (options.minLogIndex() == 0) {
+        concurrency.updateLimit();
+      }
       try {
         sink.acceptChunk(chunk.index(), chunk.bytes());
         return true;

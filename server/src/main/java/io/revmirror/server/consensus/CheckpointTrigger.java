@@ -19,7 +19,7 @@ final class CheckpointTrigger {
   private static final int MAX_INTERVAL_FACTOR = 6;
 
   /** Keeps the leader ahead of a node whose quota would make it choose a revision by itself. */
-  private static final int QUOTA_DIVISOR = 8;
+  private static final double OVERSIZED_LOG_SHARE = 0.75;
 
   /** A tenth of the keys and values that one thread writes to a checkpoint in a second. */
   private static final double DATA_BYTES_PER_SECOND = 20e6;
@@ -55,8 +55,8 @@ final class CheckpointTrigger {
     return logBytesPerSecond;
   }
 
-  /** {@code diskQuotaBytes} is the least of the voters' quotas. */
-  boolean isDue(long dataBytes, long diskQuotaBytes) {
+  /** At {@code oversizedLogBytes}, the disk quota of a voter makes it start a checkpoint. */
+  boolean isDue(long dataBytes, long oversizedLogBytes) {
     double periodSeconds = Math.max(MIN_PERIOD_SECONDS, dataBytes / DATA_BYTES_PER_SECOND);
     double intervalBytes =
         Math.clamp(
@@ -66,6 +66,6 @@ final class CheckpointTrigger {
                 (double) dataBytes / MAX_INTERVAL_DATA_DIVISOR,
                 (double) minIntervalBytes * MAX_INTERVAL_FACTOR));
     return logBytes >= minIntervalBytes
-        && logBytes >= Math.min(intervalBytes, (double) diskQuotaBytes / QUOTA_DIVISOR);
+        && logBytes >= Math.min(intervalBytes, OVERSIZED_LOG_SHARE * oversizedLogBytes);
   }
 }

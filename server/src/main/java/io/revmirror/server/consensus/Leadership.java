@@ -152,13 +152,13 @@ public final class Leadership {
     }
   }
 
-  /** Call it in each tick. {@code diskQuotaBytes} is the least of the voters' quotas. */
-  void proposeCheckpointIfDue(long diskQuotaBytes) {
+  /** Call it in each tick. See {@link CheckpointTrigger#isDue}. */
+  void proposeCheckpointIfDue(long oversizedLogBytes) {
     ReplicatedState state = replica.getState();
     checkpointTrigger.recordLogBytes(state.getBytesSinceCheckpoint(), context.getNanoTime());
     if (pipeline != null
         && checkpointProposal.isDone()
-        && checkpointTrigger.isDue(state.getDataBytes(), diskQuotaBytes)) {
+        && checkpointTrigger.isDue(state.getDataBytes(), oversizedLogBytes)) {
       checkpointProposal = pipeline.proposeMark(BatchMark.CHECKPOINT);
     }
   }

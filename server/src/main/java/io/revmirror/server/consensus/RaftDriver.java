@@ -213,7 +213,7 @@ public final class RaftDriver {
     replica.tick();
     quotaMonitor.updateRestriction(raft.getMembership(), peers::isConnected);
     leadership.tick(peers::findMajorityTimeMillis);
-    leadership.proposeCheckpointIfDue(quotaMonitor.getMinDiskQuotaBytes());
+    leadership.proposeCheckpointIfDue(quotaMonitor.estimateOversizedLogBytes());
     storage.getSnapshotService().setLogRate(leadership.getLogBytesPerSecond());
     readBarrier.tick();
     timeline.tick();

@@ -105,10 +105,10 @@ public final class QuotaMonitor {
     return restriction;
   }
 
-  /** Returns the least disk quota that a voter has reported. */
-  public long getMinDiskQuotaBytes() {
+  /** Estimates the log size at which the first voter starts a checkpoint for its disk quota. */
+  public long estimateOversizedLogBytes() {
     return reports.values().stream()
-        .mapToLong(QuotaStatus::diskQuotaBytes)
+        .mapToLong(report -> storage.getOversizedLogBytes(report.diskQuotaBytes()))
         .min()
         .orElse(Long.MAX_VALUE);
   }

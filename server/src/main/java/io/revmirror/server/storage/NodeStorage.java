@@ -346,6 +346,11 @@ public final class NodeStorage {
         + log.getIndex().getFileBytesAfter(checkpoints.getNewestLogIndex());
   }
 
+  /** Returns the log size at which a node with {@code quotaBytes} starts its own checkpoint. */
+  public long getOversizedLogBytes(long quotaBytes) {
+    return retention.getOversizedLogBytes(quotaBytes);
+  }
+
   /**
    * Keeps {@link #getRequiredDiskBytes} below {@code quotaBytes}, as far as the data allows, or
    * below {@code headroomEndBytes} where that lets a download finish.

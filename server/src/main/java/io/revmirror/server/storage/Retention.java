@@ -203,8 +203,13 @@ final class Retention {
   }
 
   private boolean isLogOversized() {
-    return log.getIndex().findIndexForSize(getMaxHistoryBytes() + quotaBytes / 8)
+    return log.getIndex().findIndexForSize(getOversizedLogBytes(quotaBytes))
         > checkpoints.getNewestLogIndex();
+  }
+
+  /** Returns the log size at which a node with {@code nodeQuotaBytes} starts its own checkpoint. */
+  long getOversizedLogBytes(long nodeQuotaBytes) {
+    return getMaxHistoryBytes(nodeQuotaBytes) + nodeQuotaBytes / 8;
   }
 
   /** Deletes what the rules allow. {@code onCompactLog} first receives the log's new base index. */
@@ -212,7 +217,7 @@ final class Retention {
     holds.expireHolds();
     readHolds.expireHolds();
     LogIndex index = log.getIndex();
-    long maxHistoryBytes = getMaxHistoryBytes();
+    long maxHistoryBytes = getMaxHistoryBytes(quotaBytes);
     long maxHeldBytes = getMaxHeldBytes(maxHistoryBytes);
     long spareBytes = isWritingCheckpoint ? 0 : checkpoints.getLargestFileBytes();
     long heldBytes =
@@ -245,7 +250,8 @@ final class Retention {
   /** Returns the index through which only holds and the newest checkpoint can need the log. */
   private long findObsoleteIndex() {
     return Math.max(
-        log.getIndex().findIndexForSize(getMaxHistoryBytes()), compactionPoint.logIndex());
+        log.getIndex().findIndexForSize(getMaxHistoryBytes(quotaBytes)),
+        compactionPoint.logIndex());
   }
 
   private long getCoveredIndex() {
@@ -253,10 +259,10 @@ final class Retention {
   }
 
   /** History yields to data: with the checkpoint it fills half of the quota, down to a minimum. */
-  private long getMaxHistoryBytes() {
+  private long getMaxHistoryBytes(long nodeQuotaBytes) {
     return Math.min(
         config.maxHistoryBytes(),
-        Math.max(quotaBytes / 32, quotaBytes / 2 - checkpoints.getNewestFileBytes()));
+        Math.max(nodeQuotaBytes / 32, nodeQuotaBytes / 2 - checkpoints.getNewestFileBytes()));
   }
 
   /**

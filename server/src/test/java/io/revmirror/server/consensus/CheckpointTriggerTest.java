@@ -18,7 +18,7 @@ class CheckpointTriggerTest {
   /** All sizes are in MB. */
   @ParameterizedTest
   @CsvSource({
-    // data, log rate, disk quota, interval
+    // data, log rate, oversized log, interval
     "150, 2, 100000, 64",
     "150, 20, 100000, 200",
     "150, 60, 100000, 384",
@@ -26,16 +26,16 @@ class CheckpointTriggerTest {
     "3000, 8, 100000, 1200",
     "3000, 60, 100000, 1500",
     "15000, 2, 100000, 1875",
-    "3000, 60, 2000, 250",
-    "3000, 60, 100, 64"
+    "3000, 60, 400, 300",
+    "3000, 60, 40, 64"
   })
   void intervalGrowsWithTheDataAndTheLogRateWithinTheQuota(
-      long dataSize, long logRate, long quota, long expectedInterval) {
+      long dataSize, long logRate, long oversizedLog, long expectedInterval) {
     for (int checkpointCount = 0; checkpointCount < 2; checkpointCount++) {
       logBytes = 0;
       do {
         advanceTick(logRate);
-      } while (!trigger.isDue(dataSize * MEGABYTE, quota * MEGABYTE));
+      } while (!trigger.isDue(dataSize * MEGABYTE, oversizedLog * MEGABYTE));
       assertThat(logBytes).isCloseTo(expectedInterval * MEGABYTE, withinPercentage(1));
     }
   }
