@@ -49,6 +49,9 @@ public interface EngineView extends RowReader, AutoCloseable {
   /** Returns the value of {@link #getRow} alone, or null if the row is absent. */
   byte @Nullable [] getValue(byte[] key);
 
+  /** Returns {@link #getValue} for each of up to about 100 keys, overlapping the cache misses. */
+  byte[] @Nullable [] getValues(List<byte[]> keys);
+
   /** Returns the {@code modRevision} of the row without copying it, or 0 if it is absent. */
   long getModRevision(byte[] key);
 

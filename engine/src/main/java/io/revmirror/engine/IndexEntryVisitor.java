@@ -30,4 +30,9 @@ public interface IndexEntryVisitor {
   default boolean readsValues() {
     return true;
   }
+
+  /** Returns whether the visitor never ends the scan, so that rows may be copied ahead of it. */
+  default boolean visitsAllMembers() {
+    return false;
+  }
 }

@@ -23,6 +23,8 @@ public final class SymbolTable {
   /** The bytes that one symbol occupies in {@link #words}, and that decoding it writes. */
   static final int ENTRY_BYTES = 2 * Long.BYTES;
 
+  public static final int DECODING_PADDING_BYTES = 4 * ENTRY_BYTES;
+
   static final VarHandle ARRAY_LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -80,30 +82,18 @@ public final class SymbolTable {
   }
 
   /**
-   * Decodes the codes at {@code address} to {@code length} bytes of {@code target}, which must be
-   * at least {@link #ENTRY_BYTES}. It reads up to three bytes after the codes.
+   * Decodes the codes at {@code address} to {@code length} bytes of {@code target}, and overwrites
+   * up to {@link #DECODING_PADDING_BYTES} more. It reads up to seven bytes after the codes.
    */
   void decodeValue(long address, byte[] target, int offset, int length) {
-    long[] entries = words;
     int end = offset + length;
-    int position = offset;
-    int bitIndex = 0;
-    for (; position <= end - ENTRY_BYTES; bitIndex += CODE_BITS) {
-      int index = 2 * readCode(address, bitIndex);
-      long highWord = entries[index + 1];
-      ARRAY_LONG.set(target, position, entries[index]);
-      ARRAY_LONG.set(target, position + Long.BYTES, highWord);
-      position += (int) (highWord >>> LENGTH_SHIFT);
-    }
-    for (; position < end; bitIndex += CODE_BITS) {
-      int index = 2 * readCode(address, bitIndex);
-      long highWord = entries[index + 1];
-      putTruncatedWord(target, position, end, entries[index]);
-      int next = position + (int) (highWord >>> LENGTH_SHIFT);
-      if (Math.min(next, end) > position + Long.BYTES) {
-        putTruncatedWord(target, position + Long.BYTES, end, highWord);
-      }
-      position = next;
+    long codeAddress = address;
+    for (int position = offset; position < end; codeAddress += 4 * CODE_BITS / Byte.SIZE) {
+      long codes = NativeMemory.getLittleEndianLong(codeAddress);
+      position = putSymbol((int) codes, target, position);
+      position = putSymbol((int) (codes >>> CODE_BITS), target, position);
+      position = putSymbol((int) (codes >>> (2 * CODE_BITS)), target, position);
+      position = putSymbol((int) (codes >>> (3 * CODE_BITS)), target, position);
     }
   }
 
@@ -133,18 +123,14 @@ public final class SymbolTable {
     return lowBits + (lowBits / Long.SIZE) * highBits >= getLength(code) * Byte.SIZE;
   }
 
-  private static int readCode(long address, int bitIndex) {
-    int bits = NativeMemory.getLittleEndianInt(address + (bitIndex >>> 3));
-    return (bits >>> (bitIndex & 7)) & CODE_MASK;
-  }
-
-  /** Writes those bytes of {@code word} that lie before {@code end}, without a branch. */
-  private static void putTruncatedWord(byte[] target, int position, int end, long word) {
-    int excessBytes = position + Long.BYTES - end;
-    excessBytes &= ~(excessBytes >> (Integer.SIZE - 1));
-    int start = position - excessBytes;
-    int shift = excessBytes * Byte.SIZE;
-    long keptBytes = (long) ARRAY_LONG.get(target, start) & ((1L << shift) - 1);
-    ARRAY_LONG.set(target, start, keptBytes | (word << shift));
+  /** Writes the whole entry of the low bits of {@code code}, and returns where its symbol ends. */
+  private int putSymbol(int code, byte[] target, int position) {
+    long[] entries = words;
+    int index = 2 * code;
+    // Masking with the length lets the compiler omit the bounds checks.
+    long highWord = entries[(index + 1) & (entries.length - 1)];
+    ARRAY_LONG.set(target, position + Long.BYTES, highWord);
+    ARRAY_LONG.set(target, position, entries[index & (entries.length - 1)]);
+    return position + (int) (highWord >>> LENGTH_SHIFT);
   }
 }

@@ -3,6 +3,7 @@ package io.revmirror.engine.compress;
 import static io.revmirror.engine.compress.CodedValue.HEADER_BYTES;
 import static java.util.Objects.requireNonNull;
 
+import java.util.Arrays;
 import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.engine.memory.NativeMemory;
 import java.util.Comparator;
@@ -33,6 +34,9 @@ public final class TableRegistry {
 
   private static final int EVICTED_TABLE_COUNT = 8;
 
+  /** Decoding with overruns and copying is faster than ending exactly at the last byte. */
+  private static final ThreadLocal<byte[]> DECODING_BUFFER = new ThreadLocal<>();
+
   private final @Nullable SymbolTable[] tables = new SymbolTable[MAX_TABLE_ID + 1];
   private final long[] versionCounts = new long[tables.length];
   private final int[] groupCounts = new int[tables.length];
@@ -45,21 +49,25 @@ public final class TableRegistry {
 
   /** Returns the table id of the coded value at {@code address}. */
   public static int getTableId(long address) {
-    return NativeMemory.getLittleEndianInt(address) & MAX_TABLE_ID;
+    return (int) NativeMemory.getLittleEndianLong(address) & MAX_TABLE_ID;
   }
 
   public static int getDecodedLength(long address) {
-    return (char) (NativeMemory.getLittleEndianInt(address) >>> Byte.SIZE);
+    return (char) (NativeMemory.getLittleEndianLong(address) >>> Byte.SIZE);
   }
 
   /** Decodes the value at {@code address}, which the caller keeps from being freed. */
   public byte[] decodeValue(long address) {
-    byte[] value = new byte[getDecodedLength(address)];
-    getTable(getTableId(address)).decodeValue(address + HEADER_BYTES, value, 0, value.length);
-    return value;
+    int minBytes = getDecodedLength(address) + SymbolTable.DECODING_PADDING_BYTES;
+    byte[] buffer = DECODING_BUFFER.get();
+    if (buffer == null || buffer.length < minBytes) {
+      buffer = new byte[minBytes + minBytes / 2];
+      DECODING_BUFFER.set(buffer);
+    }
+    return Arrays.copyOf(buffer, decodeValue(address, buffer, 0));
   }
 
-  /** Like {@link #decodeValue(long)}, into {@code target}. Returns the length. */
+  /** Like {@link #decodeValue(long)}, into {@code target}, which needs {@link SymbolTable#DECODING_PADDING_BYTES} more. Returns the length. */
   public int decodeValue(long address, byte[] target, int offset) {
     int length = getDecodedLength(address);
     getTable(getTableId(address)).decodeValue(address + HEADER_BYTES, target, offset, length);

@@ -2,6 +2,8 @@ package io.revmirror.engine.store;
 
 import static io.revmirror.engine.memory.NativeMemory.NULL;
 
+import io.revmirror.engine.compress.TableRegistry;
+import java.util.function.Supplier;
 import io.revmirror.engine.IndexEntryVisitor;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.engine.row.RowVersion;
@@ -16,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowScanner {
   private static final int MAX_BATCH_SIZE = 32;
+
+  /** A visit takes this many arrays, and as many numbers. */
+  private static final int FIELD_COUNT = 3;
+
   private static final byte[] EMPTY_VALUE = {};
 
   private final AbstractView view;
@@ -59,34 +65,32 @@ final class RowScanner {
   void visitMembers(IndexEntryVisitor visitor) {
     visitor.expectMembers(unfetchedCount);
     boolean readsValues = visitor.readsValues();
-    boolean isContinuing = true;
-    while (isContinuing && hasMembers()) {
-      isContinuing = visitNextMember(visitor, readsValues);
+    int capacity = visitor.visitsAllMembers() ? newestVersions.length : 1;
+    byte[][] arrays = new byte[FIELD_COUNT * capacity][];
+    long[] numbers = new long[arrays.length];
+    Supplier<Integer> copier = () -> copyNextRows(arrays, numbers, readsValues);
+    while (hasMembers()) {
+      int end = view.runAccess(state, copier);
+      for (int at = 0; at < end; at += FIELD_COUNT) {
+        if (!visitor.visitFields(
+            arrays[at], arrays[at + 1], arrays[at + 2], numbers[at], numbers[at + 1], numbers[at + 2])) {
+          return;
+        }
+      }
     }
   }
 
-  private boolean visitNextMember(IndexEntryVisitor visitor, boolean readsValues) {
-    StoredRow row = view.<@Nullable StoredRow>runAccess(state, () -> copyNextRow(readsValues));
-    return row != null
-        && visitor.visitFields(
-            getIndexKey(),
-            row.key(),
-            row.value(),
-            row.createRevision(),
-            row.modRevision(),
-            row.version());
-  }
-
-  private @Nullable StoredRow copyNextRow(boolean readsValues) {
-    long version = nextVersion();
-    return version == NULL
-        ? null
-        : new StoredRow(
-            RowVersion.copyKey(version),
-            readsValues ? RowVersion.copyValue(version, view.getTables()) : EMPTY_VALUE,
-            RowVersion.getCreateRevision(version),
-            RowVersion.getModRevision(version),
-            RowVersion.getWriteCount(version));
+  /** Stores the arguments of {@link IndexEntryVisitor#visitFields}, and returns their end. */
+  private int copyNextRows(byte[][] arrays, long[] numbers, boolean readsValues) {
+    TableRegistry tables = view.getTables();
+    int at = 0;
+    for (long version; at < arrays.length && (version = nextVersion()) != NULL; at += FIELD_COUNT) {
+      arrays[at] = getIndexKey();
+      arrays[at + 1] = RowVersion.copyKey(version);
+      arrays[at + 2] = readsValues ? RowVersion.copyValue(version, tables) : EMPTY_VALUE;
+      RowVersion.copyRevisions(version, numbers, at);
+    }
+    return at;
   }
 
   /** Moves past the next row without copying it, and returns false at the end. */

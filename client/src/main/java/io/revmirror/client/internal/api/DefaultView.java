@@ -71,7 +71,7 @@ class DefaultView implements View {
 
   @Override
   public final void prefetch(byte[]... keys) {
-    prefetchBatch(Arrays.asList(keys), 0);
+    getSource().prefetchRows(selectBatch(Arrays.asList(keys), 0));
   }
 
   @Override
@@ -153,7 +153,10 @@ class DefaultView implements View {
   }
 
   private <T> Optional<T> getValue(Table<T> table, byte[] rawKey) {
-    byte[] bytes = getSource().getValue(rawKey);
+    return decodeValue(table, rawKey, getSource().getValue(rawKey));
+  }
+
+  private <T> Optional<T> decodeValue(Table<T> table, byte[] rawKey, byte @Nullable [] bytes) {
     return bytes == null
         ? Optional.empty()
         : Optional.of(DefaultTable.from(table).decodeValue(rawKey, bytes, source));
@@ -162,18 +165,16 @@ class DefaultView implements View {
   private <T> List<Optional<T>> getValues(Table<T> table, List<byte[]> rawKeys) {
     List<Optional<T>> values = new ArrayList<>(rawKeys.size());
     do {
-      for (byte[] rawKey : prefetchBatch(rawKeys, values.size())) {
-        values.add(getValue(table, rawKey));
+      for (byte[] bytes : getSource().getValues(selectBatch(rawKeys, values.size()))) {
+        values.add(decodeValue(table, rawKeys.get(values.size()), bytes));
       }
     } while (values.size() < rawKeys.size());
     return values;
   }
 
-  private List<byte[]> prefetchBatch(List<byte[]> keys, int fromIndex) {
+  private static List<byte[]> selectBatch(List<byte[]> keys, int fromIndex) {
     int toIndex = Math.min(keys.size(), fromIndex + RowSource.MAX_PREFETCH_KEY_COUNT);
-    List<byte[]> batch = keys.subList(fromIndex, toIndex);
-    getSource().prefetchRows(batch);
-    return batch;
+    return keys.subList(fromIndex, toIndex);
   }
 
   private static <T> DefaultTable<T> getTable(Query<T> query) {

@@ -23,6 +23,11 @@ final class RowCollector<T> implements IndexEntryVisitor {
   }
 
   @Override
+  public boolean visitsAllMembers() {
+    return true;
+  }
+
+  @Override
   public void expectMembers(int memberCount) {
     rows.ensureCapacity(memberCount);
   }

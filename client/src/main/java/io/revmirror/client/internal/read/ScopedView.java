@@ -56,6 +56,12 @@ public final class ScopedView implements SourceView {
     return view.getValue(key);
   }
 
+  @Override
+  public byte[] @Nullable [] getValues(List<byte[]> keys) {
+    keys.forEach(scopeCheck::requireKey);
+    return view.getValues(keys);
+  }
+
   /** A prefetch has no result, so any key is allowed. */
   @Override
   public void prefetchRows(List<byte[]> keys) {

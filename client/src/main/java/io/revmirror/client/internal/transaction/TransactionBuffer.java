@@ -388,6 +388,11 @@ public final class TransactionBuffer implements SourceView {
     }
 
     @Override
+    public boolean visitsAllMembers() {
+      return visitor.visitsAllMembers();
+    }
+
+    @Override
     public boolean readsValues() {
       return !keysOnly;
     }
