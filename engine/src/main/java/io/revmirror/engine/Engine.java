@@ -78,7 +78,10 @@ public interface Engine extends AutoCloseable {
    */
   void staggerCompaction(LongSupplier nanoClock, RandomGenerator random);
 
-  /** Reclaims and compacts a bounded amount of memory, and returns whether work remains. */
+  /**
+   * Reclaims and compacts a bounded amount of memory, and returns whether work remains. An engine
+   * that compresses values takes each call as a tick, by which it measures the rate of updates.
+   */
   boolean reclaimMemory();
 
   /**

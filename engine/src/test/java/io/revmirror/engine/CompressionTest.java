@@ -1,6 +1,7 @@
 package io.revmirror.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.compress.CompressionPolicy;
@@ -30,6 +31,9 @@ class CompressionTest {
   @AutoClose private final Engine compressed = OffHeapEngine.createEmpty(1, 0);
   private final RandomHistory history = new RandomHistory(1, KeyShape.DECIMAL, ROW_COUNT);
   private final SplittableRandom random = new SplittableRandom(1);
+
+  /** Without a tick after each batch, the rate of updates counts as high. */
+  private boolean hasTicks = true;
 
   @ParameterizedTest(name = "seed {0}")
   @ValueSource(longs = {1, 2})
@@ -108,6 +112,37 @@ class CompressionTest {
   }
 
   @Test
+  void updatesAtAHighRateAreCodedLater() {
+    compressed.compressValues(POLICY, Runnable::run);
+    writeAllRows(() -> createJson("owner"));
+    writeAllRows(() -> createJson("owner"));
+    long codedBytes = getUsedBytes(compressed);
+
+    hasTicks = false;
+    writeAllRows(() -> createJson("owner"));
+
+    assertThat(compressed.getMemoryUsage().allocatedBytes()).isGreaterThan(codedBytes * 3 / 2);
+    history.getModel().assertMatches(compressed.getWriterView());
+    compressed.reclaimMemory();
+    assertThat(getUsedBytes(compressed)).isCloseTo(codedBytes, withinPercentage(2));
+    history.getModel().assertMatches(compressed.getWriterView());
+  }
+
+  @Test
+  void deferredValuesAreBounded() {
+    CompressionPolicy policy = new CompressionPolicy(512);
+    compressed.compressValues(policy, Runnable::run);
+    writeAllRows(() -> createJson("owner"));
+    long codedBytes = getUsedBytes(compressed);
+
+    hasTicks = false;
+    writeAllRows(() -> createJson("owner"));
+
+    assertThat(compressed.getMemoryUsage().allocatedBytes() - codedBytes)
+        .isBetween(policy.getMaxDeferredBytes() / 4, policy.getMaxDeferredBytes());
+  }
+
+  @Test
   void engineIsCollectedAlthoughItsTrainingExecutorRefersToIt() {
     WeakReference<Engine> reference = createEngineWithCyclicExecutor();
 
@@ -144,6 +179,9 @@ class CompressionTest {
         for (Engine engine : List.of(plain, compressed)) {
           engine.apply(batch);
           engine.publish();
+          if (hasTicks) {
+            engine.reclaimMemory();
+          }
         }
       }
     }

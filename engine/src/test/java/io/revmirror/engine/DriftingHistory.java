@@ -46,10 +46,16 @@ public final class DriftingHistory {
     }
     history.commitPut(Keys.fromString(prefix + "permanent-" + stepCount++), nextValue());
     history.commitRandomChanges(10, 0.5);
+    history.commitDelete(
+        Keys.fromString(prefix + random.nextInt(REWRITTEN_KEY_COUNT / PREFIX_COUNT)));
     var batch = history.takeBatch();
     for (Engine engine : engines) {
       engine.apply(batch);
       engine.publish();
+      // Three ticks without an update let the engine code some of the values that it deferred.
+      for (int count = stepCount % 4 == 0 ? 3 : 0; count > 0; count--) {
+        engine.reclaimMemory();
+      }
     }
   }
 

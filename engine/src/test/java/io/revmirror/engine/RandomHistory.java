@@ -72,7 +72,11 @@ public final class RandomHistory {
   }
 
   public void commitDelete(int keyNumber) {
-    commitChanges(() -> writeRow(keyShape.createKey(keyNumber), null));
+    commitDelete(keyShape.createKey(keyNumber));
+  }
+
+  public void commitDelete(byte[] key) {
+    commitChanges(() -> writeRow(key, null));
   }
 
   /** Adds the members that the row has already, and removes one that it does not have. */

@@ -3,9 +3,9 @@ package io.revmirror.engine.compress;
 import static io.revmirror.engine.compress.CodedValue.HEADER_BYTES;
 import static java.util.Objects.requireNonNull;
 
-import java.util.Arrays;
 import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.engine.memory.NativeMemory;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -67,7 +67,10 @@ public final class TableRegistry {
     return Arrays.copyOf(buffer, decodeValue(address, buffer, 0));
   }
 
-  /** Like {@link #decodeValue(long)}, into {@code target}, which needs {@link SymbolTable#DECODING_PADDING_BYTES} more. Returns the length. */
+  /**
+   * Like {@link #decodeValue(long)}, into {@code target}, which needs {@link
+   * SymbolTable#DECODING_PADDING_BYTES} more. Returns the length.
+   */
   public int decodeValue(long address, byte[] target, int offset) {
     int length = getDecodedLength(address);
     getTable(getTableId(address)).decodeValue(address + HEADER_BYTES, target, offset, length);

@@ -31,12 +31,14 @@ final class Compactor {
   private static final int ROW_BYTES_PER_TOLERATED_BYTE = 8;
 
   private final EngineMemory memory;
+  private final VersionRelocator deferredRowRelocator;
   private final Queue<Task> tasks = new ArrayDeque<>();
   private BooleanSupplier schedule = () -> true;
   private boolean isActive;
 
   Compactor(EngineMemory memory) {
     this.memory = memory;
+    deferredRowRelocator = new VersionRelocator(memory, 0);
   }
 
   void setSchedule(BooleanSupplier value) {
@@ -71,6 +73,15 @@ final class Compactor {
       }
     }
     return true;
+  }
+
+  /** Codes a few of the {@link DeferredRows} if that is due, and returns whether it was. */
+  boolean encodeDeferredRows() {
+    boolean isDue = memory.deferredRows().isSweepDue();
+    if (isDue) {
+      deferredRowRelocator.encodeDeferredRows();
+    }
+    return isDue;
   }
 
   private boolean tryBeginPass() {

@@ -94,6 +94,7 @@ public final class OffHeapEngine implements Engine {
   @Override
   public synchronized void compressValues(CompressionPolicy policy, Executor trainingExecutor) {
     memory.learner().setPolicy(policy, trainingExecutor);
+    memory.deferredRows().setPolicy(policy);
   }
 
   @Override
@@ -104,6 +105,7 @@ public final class OffHeapEngine implements Engine {
 
   @Override
   public synchronized boolean reclaimMemory() {
+    memory.deferredRows().beginTick();
     // Reclamation needs new epochs, which must not expose a batch that is only applied.
     boolean hasWork = !isClosed && !hasPartialWrite && writerView.getRevision() == getRevision();
     for (int step = 0; hasWork && step < IDLE_STEP_COUNT; step++) {
@@ -226,16 +228,26 @@ public final class OffHeapEngine implements Engine {
       long compactionSteps = forceReclamation ? IDLE_COMPACTION_STEPS : countDueCompactionSteps();
       hasPartialWrite = true;
       hasWork |= writer.reclaimGarbage(maxBytes);
-      if (compactor.pollSchedule()
-          && memory.reclaimer().computeRetiredBytes() <= maxBytes / COMPACTION_RETENTION_DIVISOR) {
+      if (compactor.pollSchedule() && canRelocate(maxBytes)) {
         hasWork |= compactor.runSteps(compactionSteps);
+      }
+      if (forceReclamation && canRelocate(maxBytes)) {
+        hasWork |= compactor.encodeDeferredRows();
       }
       hasPartialWrite = false;
       retainedBytes = memory.reclaimer().computeRetiredBytes() + memory.history().getTotalBytes();
     }
     writerView.setState(state);
+    memory
+        .hashTable()
+        .setMeanVersionBytes(memory.rowAllocator().getAllocatedBytes() / (state.rowCount() + 1L));
     memoryUsage = memory.measureUsage(retainedBytes);
     return hasWork;
+  }
+
+  private boolean canRelocate(long maxRetainedBytes) {
+    return memory.reclaimer().computeRetiredBytes()
+        <= maxRetainedBytes / COMPACTION_RETENTION_DIVISOR;
   }
 
   private long countDueCompactionSteps() {

@@ -2,12 +2,13 @@ package io.revmirror.engine.store;
 
 import static io.revmirror.engine.memory.NativeMemory.NULL;
 
-import io.revmirror.engine.compress.TableRegistry;
-import java.util.function.Supplier;
 import io.revmirror.engine.IndexEntryVisitor;
+import io.revmirror.engine.compress.TableRegistry;
 import io.revmirror.engine.model.StoredRow;
+import io.revmirror.engine.row.RowHashTable;
 import io.revmirror.engine.row.RowVersion;
 import io.revmirror.engine.tree.TreeCursor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,7 +74,12 @@ final class RowScanner {
       int end = view.runAccess(state, copier);
       for (int at = 0; at < end; at += FIELD_COUNT) {
         if (!visitor.visitFields(
-            arrays[at], arrays[at + 1], arrays[at + 2], numbers[at], numbers[at + 1], numbers[at + 2])) {
+            arrays[at],
+            arrays[at + 1],
+            arrays[at + 2],
+            numbers[at],
+            numbers[at + 1],
+            numbers[at + 2])) {
           return;
         }
       }
@@ -126,8 +132,9 @@ final class RowScanner {
       indexKeys[index] = cursor.getIndexKey();
     }
     view.getRowIds().resolveVersions(newestVersions, size);
+    RowHashTable hashTable = view.getHashTable();
     for (int index = 0; index < size; index++) {
-      RowVersion.prefetchVersion(newestVersions[index]);
+      hashTable.prefetchVersion(newestVersions[index]);
     }
     unfetchedCount -= size;
     batchSize = size;

@@ -11,7 +11,7 @@ import io.revmirror.engine.row.RowVersion;
 
 /**
  * Copies row versions out of the evacuating regions, and recodes those of evicted symbol tables,
- * during one pass of the {@link Compactor}.
+ * during one pass of the {@link Compactor}. It also codes {@link DeferredRows}.
  *
  * <p>A copy has the content and the link of its original, which is retired like a superseded
  * version. A reader may therefore follow either of them, whichever revision it reads.
@@ -19,6 +19,7 @@ import io.revmirror.engine.row.RowVersion;
 final class VersionRelocator {
   private static final int MAX_STEP_IDS = 2048;
   private static final int MAX_STEP_VERSIONS = 64;
+  private static final int MAX_STEP_DEFERRED_ROWS = 32;
   private static final int MAX_STEP_BYTES = 32 << 10;
 
   /** Recoding a byte takes about as long as copying this many. */
@@ -45,16 +46,7 @@ final class VersionRelocator {
   /** Handles the present rows of the next ids, and returns whether ids remain. */
   boolean relocatePresentRows() {
     int versionCount = collectVersions();
-    for (int index = 0; index < versionCount; index++) {
-      RowVersion.prefetchVersion(versions[index]);
-    }
-    for (int index = 0; index < versionCount; index++) {
-      hashes[index] = memory.hashTable().hashKeyOf(versions[index]);
-    }
-    for (int index = 0; index < versionCount; index++) {
-      memory.hashTable().prefetchSlot(hashes[index]);
-    }
-    stepBytes = 0;
+    beginStep(versionCount);
     for (int index = 0; index < versionCount; index++) {
       long version = versions[index];
       if (stepBytes >= MAX_STEP_BYTES) {
@@ -69,6 +61,18 @@ final class VersionRelocator {
     return nextRowId < memory.rowIds().getRowIdLimit();
   }
 
+  /** Codes the next rows whose coding was deferred. */
+  void encodeDeferredRows() {
+    int versionCount = memory.deferredRows().findNextRowIds(versions, MAX_STEP_DEFERRED_ROWS);
+    memory.rowIds().resolveVersions(versions, versionCount);
+    beginStep(versionCount);
+    for (int index = 0; index < versionCount && stepBytes < MAX_STEP_BYTES; index++) {
+      long version = versions[index];
+      boolean _ = memory.deferredRows().removeVersion(version);
+      memory.linkVersion(hashes[index], version, retireOriginal(version, recodeVersion(version)));
+    }
+  }
+
   /** Handles the next versions of the row history, and returns whether any remain. */
   boolean relocateHistory() {
     for (stepBytes = 0; stepBytes < MAX_STEP_BYTES; stepBytes += CACHE_LINE_BYTES) {
@@ -77,6 +81,19 @@ final class VersionRelocator {
       }
     }
     return true;
+  }
+
+  private void beginStep(int versionCount) {
+    for (int index = 0; index < versionCount; index++) {
+      memory.hashTable().prefetchVersion(versions[index]);
+    }
+    for (int index = 0; index < versionCount; index++) {
+      hashes[index] = memory.hashTable().hashKeyOf(versions[index]);
+    }
+    for (int index = 0; index < versionCount; index++) {
+      memory.hashTable().prefetchSlot(hashes[index]);
+    }
+    stepBytes = 0;
   }
 
   private int collectVersions() {
@@ -126,13 +143,18 @@ final class VersionRelocator {
     stepBytes += RECODING_COST_FACTOR * row.valueLength();
     return memory.createVersion(
         row,
+        true,
         Digests.computeRowTerm(Digests.hashKey(row), row),
         RowVersion.getRowId(version),
         RowVersion.getPreviousVersion(version));
   }
 
   private long replaceByCopy(long version) {
-    long copy = hasEvictedTable(version) ? recodeVersion(version) : memory.copyVersion(version);
+    return retireOriginal(
+        version, hasEvictedTable(version) ? recodeVersion(version) : memory.copyVersion(version));
+  }
+
+  private long retireOriginal(long version, long copy) {
     memory.reclaimer().retireBlock(GarbageKind.ROW_VERSION, version);
     stepBytes += BlockAllocator.getBlockBytes(version);
     return copy;
