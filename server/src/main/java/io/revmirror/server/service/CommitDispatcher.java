@@ -1,5 +1,6 @@
 package io.revmirror.server.service;
 
+import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.commit.Admission;
 import io.revmirror.protocol.commit.CommitDeferred;
@@ -62,7 +63,7 @@ final class CommitDispatcher {
       Message request,
       @Nullable PreparedWrites prepared,
       ObjLongConsumer<Message> receiver) {
-    addSubmission(new Submission(connection, requester, request, prepared, receiver));
+    addSubmission(new Submission(requester, request, prepared, new ReplyRoute(connection, request, receiver)));
   }
 
   /** The task is queued within the lock, so no later task of the caller overtakes its request. */
@@ -106,39 +107,36 @@ final class CommitDispatcher {
       prefetchSum = sum;
       for (int index = start; index < end; index++) {
         Submission submission = waiting.get(index);
-        submission.submittedNanos = nowNanos;
+        submission.route.submittedNanos = nowNanos;
         driver
             .getLeadership()
             .submitRequest(
-                submission.requester, submission.request, submission.prepared, submission);
+                submission.requester, submission.request, submission.prepared, submission.route);
       }
     }
   }
 
-  /** One request, which passes its reply to the loop of its connection. */
-  private final class Submission implements ReplyReceiver {
+  /** Passes the reply to the loop of its connection. It does not retain the decided request. */
+  private final class ReplyRoute implements ReplyReceiver {
     final Connection connection;
-
     final ReplyBatcher.Outbox outbox;
-
-    final Requester requester;
-    final Message request;
-    final @Nullable PreparedWrites prepared;
     final ObjLongConsumer<Message> receiver;
+
+    /** The id for a {@link CommitDeferred}, or null if the client expects none. */
+    final @Nullable TransactionId deferrableId;
+
     long submittedNanos;
 
-    Submission(
-        Connection connection,
-        Requester requester,
-        Message request,
-        @Nullable PreparedWrites prepared,
-        ObjLongConsumer<Message> receiver) {
+    ReplyRoute(Connection connection, Message request, ObjLongConsumer<Message> receiver) {
       this.connection = connection;
       this.outbox = replyBatcher.getOutbox(connection.getEventLoop());
-      this.requester = requester;
-      this.request = request;
-      this.prepared = prepared;
       this.receiver = receiver;
+      deferrableId =
+          request instanceof CommitRequest commit
+                  && commit.admission() != null
+                  && commit.admission().isBusy()
+              ? commit.transactionId()
+              : null;
     }
 
     @Override
@@ -148,14 +146,15 @@ final class CommitDispatcher {
 
     @Override
     public void onDeferred() {
-      if (request instanceof CommitRequest commit
-          && commit.admission() != null
-          && commit.admission().isBusy()) {
-        Message notice = new CommitDeferred(commit.transactionId());
+      if (deferrableId != null) {
+        Message notice = new CommitDeferred(deferrableId);
         outbox.addReply(() -> connection.send(Connection.PUSH_REQUEST_ID, notice));
       }
     }
+  }
 
+  private record Submission(
+      Requester requester, Message request, @Nullable PreparedWrites prepared, ReplyRoute route) {
     /** Loads the objects that every decision reads, and returns a meaningless sum. */
     long prefetchRequest() {
       if (!(request instanceof CommitRequest commit) || prepared == null) {
@@ -166,7 +165,8 @@ final class CommitDispatcher {
           + commit.timing().latencyMicros()
           + commit.reason().length()
           + (admission == null ? 0 : admission.deadlineNanos())
-          + prepared.changes().revision();
+          + prepared.changes().revision()
+          + route.submittedNanos;
     }
   }
 }
