@@ -93,7 +93,7 @@ public final class ByteReader {
 
   public String readString() {
     int length = readVarInt();
-    return new String(buffer, skipBytes(length), length, UTF_8);
+    return length == 0 ? "" : new String(buffer, skipBytes(length), length, UTF_8);
   }
 
   public UUID readUuid() {

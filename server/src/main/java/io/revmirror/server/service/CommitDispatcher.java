@@ -163,7 +163,6 @@ final class CommitDispatcher {
       Admission admission = commit.admission();
       return commit.transactionId().sequence()
           + commit.timing().latencyMicros()
-          + commit.reason().length()
           + (admission == null ? 0 : admission.deadlineNanos())
           + prepared.changes().revision()
           + route.submittedNanos;
