@@ -76,6 +76,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [commit-cost](commit-cost.md): Scan JSON without Jackson where possible, reuse buffers, and keep batches short-lived.
 - [first-bulk-job](first-bulk-job.md): Warm up with keys and values of every length; the bound on a bulk job and on an import.
 - [flat-commit](flat-commit.md): Record commits in the conflict window on acceptance, and validate hashes and bytes that the client loops prepare.
+- [peak-rate](peak-rate.md): The leader's core loop and the mirrors' loops bound the peak; a second thread for decisions was measured and not kept.
 - [updates-at-the-leader](updates-at-the-leader.md): Turn patches and set updates into puts on the leader, and compare JSON by value.
 - [value-compression](value-compression.md): Code the values of a mirror with learned symbol tables, and keep them coded in its cache directory.
 - [one-commit-decision](one-commit-decision.md): One `Committer` decides every write, and transactions and requests have explicit states.
