@@ -63,7 +63,9 @@ final class CommitDispatcher {
       Message request,
       @Nullable PreparedWrites prepared,
       ObjLongConsumer<Message> receiver) {
-    addSubmission(new Submission(requester, request, prepared, new ReplyRoute(connection, request, receiver)));
+    addSubmission(
+        new Submission(
+            requester, request, prepared, new ReplyRoute(connection, request, receiver)));
   }
 
   /** The task is queued within the lock, so no later task of the caller overtakes its request. */
