@@ -107,3 +107,6 @@ scattered updates, which touch each of them. Neither was built.
 - A node stops pacing once a download holds the revision that it is writing. Abandoning an obsolete write was rejected: a node that is always slower would never finish one.
 
 [Large stores](large-stores.md) has the measured effect.
+
+The wider spacing had a fault that another measurement found. A write is paced over a third of the interval, after a delay of up to another third, and its view keeps the old versions meanwhile.
+At 100,000 transactions a second on 400,000 rows, a view expired in one of about ten runs; the retry then chose a revision of its own. A write now stops pacing at a third of that memory bound.

@@ -72,6 +72,9 @@ public interface Engine extends AutoCloseable {
    */
   void setMaxRetainedBytes(long maxRetainedBytes);
 
+  /** Returns what open views retain, as a share of the bound at which they expire. Thread-safe. */
+  double getRetainedShare();
+
   /**
    * Lets compaction begin only at a fixed interval, with a phase drawn from {@code random}.
    * Otherwise it begins at once, and so at the same revision in every replica.

@@ -55,6 +55,7 @@ public final class OffHeapEngine implements Engine {
   private boolean hasPartialWrite;
 
   private volatile long maxRetainedBytes = Long.MAX_VALUE;
+  private volatile double retainedShare;
 
   OffHeapEngine(EngineMemory memory, StateWriter writer) {
     this.memory = memory;
@@ -127,6 +128,11 @@ public final class OffHeapEngine implements Engine {
   @Override
   public synchronized void retainRowHistoryFrom(long revision) {
     memory.history().raiseLowerBound(revision, writerView.getRevision());
+  }
+
+  @Override
+  public double getRetainedShare() {
+    return retainedShare;
   }
 
   @Override
@@ -235,7 +241,9 @@ public final class OffHeapEngine implements Engine {
         hasWork |= compactor.encodeDeferredRows();
       }
       hasPartialWrite = false;
-      retainedBytes = memory.reclaimer().computeRetiredBytes() + memory.history().getTotalBytes();
+      long retiredBytes = memory.reclaimer().computeRetiredBytes();
+      retainedShare = (double) retiredBytes / Math.max(1, maxBytes);
+      retainedBytes = retiredBytes + memory.history().getTotalBytes();
     }
     writerView.setState(state);
     memory

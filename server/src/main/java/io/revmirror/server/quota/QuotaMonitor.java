@@ -115,6 +115,7 @@ public final class QuotaMonitor {
 
   public void updateRestriction(Membership membership, IntPredicate isPeerConnected) {
     engineSupplier.get().setMaxRetainedBytes(quotas.memoryBytes() / 4);
+    storage.setRetainedShare(engineSupplier.get().getRetainedShare());
     QuotaStatus status = createStatus();
     onReport(nodeId, status);
     isCheckpointOverdue = storage.checkOverdueCheckpoint();

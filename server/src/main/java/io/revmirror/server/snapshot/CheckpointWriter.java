@@ -3,6 +3,7 @@ package io.revmirror.server.snapshot;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.disk.DiskTasks;
 import io.revmirror.engine.snapshot.SnapshotWriter;
@@ -40,6 +41,9 @@ public final class CheckpointWriter {
   /** A longer write means more history for a loading mirror, and a longer wait for a backup. */
   private static final long MAX_PACED_DURATION_NANOS = SECONDS.toNanos(30);
 
+  /** The rest of the bound is for the changes during the remaining, unpaced write. */
+  private static final double MAX_PACED_RETAINED_SHARE = 1.0 / 3;
+
   private static final long MAX_START_WINDOW_NANOS = SECONDS.toNanos(10);
   private static final long MAX_CHUNK_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
 
@@ -71,6 +75,7 @@ public final class CheckpointWriter {
   private volatile int failureCount;
   private volatile boolean isUrgent;
   private volatile boolean isFlushing;
+  private volatile boolean isViewNearExpiry;
 
   /**
    * Creates a writer that runs {@code onRetry} some time after a failure, to get a new request.
@@ -134,6 +139,11 @@ public final class CheckpointWriter {
   /** While {@code isUrgent}, writes neither wait for their slot nor are paced. */
   public void setUrgent(boolean isUrgent) {
     this.isUrgent = isUrgent;
+  }
+
+  /** Takes {@link Engine#getRetainedShare}, so that a write ends before its view expires. */
+  public void setRetainedShare(double share) {
+    isViewNearExpiry = share >= MAX_PACED_RETAINED_SHARE;
   }
 
   /** Ends the pacing of the running write. The future completes once it has succeeded or failed. */
@@ -227,6 +237,7 @@ public final class CheckpointWriter {
         && failureCount == 0
         && !isUrgent
         && !isFlushing
+        && !isViewNearExpiry
         && !isRevisionHeld.test(request.view().getRevision());
   }
 

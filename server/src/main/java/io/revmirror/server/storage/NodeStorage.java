@@ -381,6 +381,11 @@ public final class NodeStorage {
     return environment.nanoTime() - overdueStartNanos < OVERDUE_CHECKPOINT_TIMEOUT_NANOS;
   }
 
+  /** See {@link CheckpointWriter#setRetainedShare}. */
+  public void setRetainedShare(double share) {
+    checkpointWriter.setRetainedShare(share);
+  }
+
   /** Returns how many checkpoints have failed since the last one was written. */
   public int getCheckpointFailureCount() {
     return checkpointWriter.getFailureCount();
