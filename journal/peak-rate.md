@@ -41,9 +41,8 @@ The gains are shares of a profile of `LeaderCostTable`, with 10 to 15% of confli
 
 | Step | Share of the thread, before and after |
 |---|---|
-| The group of requests also prefetches the heads of its hash chains | Core loop: 6% in the searches and appends; 4% in the prefetch |
-| A bitmap of 2 KiB stands before the 64 KiB of lock counts. The loop touches about 8 KB for each commit, so even those counts left the second-level cache between two batches. | Core loop: 3%; below 0.5% |
-| A lock's bounds are hashed once, and a retry that gets its locks at once enters no set | With the bitmap, 17% for 15% of conflicts; 10% for 11% |
+| A bitmap of 2 KiB stands before the 64 KiB of lock counts. The loop touches about 8 KB for each commit, so even those counts left the second-level cache between two batches. | Core loop: 5% in the check for locks; 3% |
+| A lock's bounds are hashed once, and a retry that gets its locks at once enters no set | Core loop: 17% in locks with 15% of conflicts; 11% with 11%, so hardly more than the bitmap |
 | The session table remembers the last session, and a leader does not parse its own batch again | Core loop: 2% for the parse, which is gone |
 | Retired blocks are prefetched in groups of 32 | Engine worker: 24% in reclamation; 15% |
 | A decided request is released before its reply, and a mirror's commits share one timer for hedging | Not isolated |
@@ -93,9 +92,20 @@ The prototype also has data races, which the simulation cannot find. This is wha
 
 To spare low rates the hand-offs, the pipeline's tasks could run on the core loop until that is about 60% busy.
 
+## Smaller options
+
+Separate runs differ by a tenth. So [`peak-rate-slots.patch`](patches/peak-rate-slots.patch) switches the variants within one run of `LeaderCostTable DIRECTORY 500 1` with `-Dvariants=5`, every 13,000 commits, for 70 rounds.
+Both patches apply to 292ef68f.
+
+| Variant | Core loop's time against the default: median, and the middle quarter | Decision |
+|---|---|---|
+| A first conflict gets no lock, if its key has no queue | 0.91 (0.87-0.94), with 14.3 instead of 13.0% of conflicts | Not kept. Below the capacity it would save about 4%, and a transaction on a warm key would more often need a third attempt. |
+| Updates within index entries are not recorded | 0.96 (0.93-0.97) | Not kept. Recording could start at the first large `find` of a term, but only stores without any would gain. |
+| No prefetch of the hash chains' heads | 1.01 (0.99-1.05) | That prefetch is in 292ef68f, and was removed. The profile on 32 cores showed no gain either. |
+| No prefetch of the prepared arrays | 1.00 (0.96-1.05) | The prefetch stays, since it is meant for cores that share no cache. |
+
 ## What failed
 
-- **A first conflict without a lock,** if its key has no queue. In two pairs of `LeaderCostTable DIRECTORY 700 60000` it saved nothing and 12% of the core loop, relative to the client loops, for 1 to 2% more attempts.
 - **Earlier publication** was meant to spare retries their second evaluation. It gained nothing while the mirrors' loops bound.
 - A profile again attributed misses on the window's table to `SessionTable.findSession` and to the iterator of an empty list.
 - A first run on 32 cores lost 885 s to the host, and committed 54,000 to 69,000 a second with and without the AOT cache. Only its profile was of use.

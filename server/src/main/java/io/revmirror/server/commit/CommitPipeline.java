@@ -182,11 +182,6 @@ public final class CommitPipeline {
     }
   }
 
-  /** See {@link PendingState#prefetchChains}. */
-  public long prefetchChains(PreparedWrites prepared) {
-    return pending.prefetchChains(prepared);
-  }
-
   public void recordProgress(long clientId, MirrorProgress progress) {
     mirrorLag.recordProgress(clientId, progress, environment.nanoTime());
   }

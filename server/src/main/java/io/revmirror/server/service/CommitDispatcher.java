@@ -6,7 +6,6 @@ import io.revmirror.protocol.commit.Admission;
 import io.revmirror.protocol.commit.CommitDeferred;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.runtime.Connection;
-import io.revmirror.server.commit.CommitPipeline;
 import io.revmirror.server.commit.Requester;
 import io.revmirror.server.consensus.RaftDriver;
 import io.revmirror.server.consensus.RaftHandle;
@@ -98,13 +97,6 @@ final class CommitDispatcher {
       for (int index = start; index < end; index++) {
         PreparedWrites prepared = waiting.get(index).prepared;
         sum += prepared == null ? 0 : prepared.prefetchArrays();
-      }
-      if (driver.getLeadership().hasPipeline()) {
-        CommitPipeline pipeline = driver.getLeadership().requirePipeline();
-        for (int index = start; index < end; index++) {
-          PreparedWrites prepared = waiting.get(index).prepared;
-          sum += prepared == null ? 0 : pipeline.prefetchChains(prepared);
-        }
       }
       prefetchSum = sum;
       for (int index = start; index < end; index++) {

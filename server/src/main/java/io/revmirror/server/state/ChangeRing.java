@@ -131,13 +131,6 @@ final class ChangeRing {
     return false;
   }
 
-  /**
-   * Loads the head of the chain of {@code hash} into the cache, and returns a meaningless value.
-   */
-  long prefetchChain(int hash) {
-    return hashChainHeads[getSlot(hashChainHeads, hash)];
-  }
-
   /** Returns the newest matching change after {@code readRevision} that has {@code hash}. */
   @Nullable RecentChange findByHash(int space, int hash, long readRevision, PositionFilter filter) {
     long head = findHead(hashChainHeads, hash, readRevision);

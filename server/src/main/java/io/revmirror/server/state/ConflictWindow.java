@@ -122,24 +122,6 @@ public final class ConflictWindow {
     return true;
   }
 
-  /** Loads what a search for {@code hashes} reads into the cache, and returns a meaningless sum. */
-  public long prefetchChains(int[] hashes) {
-    long sum = 0;
-    for (int hash : hashes) {
-      sum += ring.prefetchChain(hash);
-    }
-    return sum;
-  }
-
-  /** Like {@link #prefetchChains(int[])}, for recording {@code positions}. */
-  public long prefetchChains(ChangedPositions positions) {
-    long sum = 0;
-    for (int index = 0; index < positions.getCount(); index++) {
-      sum += ring.prefetchChain(positions.getHash(index));
-    }
-    return sum;
-  }
-
   public WindowSnapshot createSnapshot(long readRevision) {
     return new WindowSnapshot(ring, readRevision);
   }

@@ -46,10 +46,6 @@ final class IndexEntryUpdateWindow {
         && readRevision >= lowerBoundRevision;
   }
 
-  long prefetchChains(ChangeSet commit) {
-    return window.prefetchChains(commit.entryUpdates().getPositions());
-  }
-
   WindowSnapshot createSnapshot(long readRevision) {
     return window.createSnapshot(readRevision);
   }

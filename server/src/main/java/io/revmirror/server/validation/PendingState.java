@@ -169,14 +169,6 @@ public final class PendingState {
     return catalog;
   }
 
-  /** Loads the table slots that deciding {@code prepared} uses, and returns a meaningless sum. */
-  public long prefetchChains(PreparedWrites prepared) {
-    int[] readHashes = prepared.readHashes();
-    return (readHashes == null ? 0 : window.prefetchChains(readHashes))
-        + window.prefetchChains(prepared.changes().positions())
-        + updateWindow.prefetchChains(prepared.changes());
-  }
-
   /** Makes {@code commit}, which must have the next revision, visible to later validation. */
   public void addCommit(ChangeSet commit) {
 
