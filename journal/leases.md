@@ -36,12 +36,17 @@ a random nonce; otherwise the expiry of a revoked lease could end the next one w
 
 etcd deletes any number of keys in one revision. Here a commit is bounded, so a large lease is first marked as ending, which is replicated.
 
+## The lock service
+
+`etcdctl` builds its locks from transactions and watches, but jetcd calls a service. That service runs the same protocol on the node. etcd deletes the key of a canceled call unconditionally. Here that
+deletion applies only while an earlier key exists, because a repeated call with the same lease shares the key, and may already have been told that it holds the lock.
+
 ## Measurements
 
 `LeaseDriver URL 20000 30`: one jetcd client with 128 calls in flight, and 20,000 leases of one key each. Three nodes of each store and the client shared five cores with other programs.
 Two alternated runs; the first of Revmirror includes the compilation of its nodes.
 
-| | Revmirror | etcd 3.5.16 |
+| | Revmirror | etcd 3.4.23 |
 |---|---|---|
 | Grants a second | 1,110, 3,655 | 2,377, 3,015 |
 | Leased puts a second | 2,664, 6,141 | 4,663, 7,267 |

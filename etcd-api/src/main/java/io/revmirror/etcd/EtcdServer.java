@@ -85,6 +85,7 @@ public final class EtcdServer implements AutoCloseable {
             .intercept(transport)
             .addService(RequestMarshaller.wrapService(kv))
             .addService(RequestMarshaller.wrapService(kv.createLeaseService()))
+            .addService(RequestMarshaller.wrapService(kv.createLockService(watchLoops.getLast())))
             .addService(
                 RequestMarshaller.wrapService(new WatchService(store, revisions, watchLoops)))
             .addService(

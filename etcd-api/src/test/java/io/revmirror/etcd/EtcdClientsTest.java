@@ -16,14 +16,21 @@ import io.etcd.jetcd.options.GetOption;
 import io.etcd.jetcd.options.PutOption;
 import io.etcd.jetcd.options.WatchOption;
 import io.etcd.jetcd.watch.WatchEvent;
+import io.revmirror.etcd.api.LockGrpc;
+import io.revmirror.etcd.api.LockRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -106,6 +113,60 @@ class EtcdClientsTest {
     } finally {
       holder.destroyForcibly();
       leader.destroyForcibly();
+    }
+  }
+
+  @Test
+  void jetcdLockPassesInOrderAndSkipsContendersThatHaveLeft() throws Exception {
+    ByteSequence name = toSequence("queue");
+    try (Client client = Client.builder().endpoints("http://" + address).build();
+        EtcdConnection raw = new EtcdConnection(address)) {
+      List<Long> leaseIds =
+          Stream.generate(() -> client.getLeaseClient().grant(600).join().getID())
+              .limit(5)
+              .toList();
+      IntConsumer waitForKeyCount =
+          count ->
+              await()
+                  .atMost(Duration.ofMinutes(1))
+                  .until(
+                      () ->
+                          client
+                                  .getKVClient()
+                                  .get(name, GetOption.builder().isPrefix(true).build())
+                                  .join()
+                                  .getCount()
+                              == count);
+      ByteSequence heldKey = client.getLockClient().lock(name, leaseIds.get(0)).join().getKey();
+      assertThat(client.getLockClient().lock(name, leaseIds.get(0)).join().getKey())
+          .isEqualTo(heldKey);
+      Future<?> canceled =
+          LockGrpc.newFutureStub(raw.getChannel())
+              .lock(
+                  LockRequest.newBuilder()
+                      .setName(EtcdConnection.toBytes("queue"))
+                      .setLease(leaseIds.get(1))
+                      .build());
+      waitForKeyCount.accept(2);
+      List<CompletableFuture<?>> contenders = new ArrayList<>();
+      for (int index = 2; index < 5; index++) {
+        contenders.add(client.getLockClient().lock(name, leaseIds.get(index)));
+        waitForKeyCount.accept(index + 1);
+      }
+
+      canceled.cancel(true);
+      client.getLeaseClient().revoke(leaseIds.get(2)).join();
+      assertThatThrownBy(contenders.get(0)::join).hasMessageContaining("session is expired");
+      waitForKeyCount.accept(3);
+      assertThat(contenders.get(1)).isNotDone();
+
+      client.getLockClient().unlock(heldKey).join();
+      assertThat(contenders.get(1)).succeedsWithin(Duration.ofMinutes(1));
+      assertThat(contenders.get(2)).isNotDone();
+      client.getLeaseClient().revoke(leaseIds.get(3)).join();
+      assertThat(contenders.get(2)).succeedsWithin(Duration.ofMinutes(1));
+      assertThatThrownBy(client.getLockClient().lock(name, 0)::join)
+          .hasMessageContaining("lease not found");
     }
   }
 

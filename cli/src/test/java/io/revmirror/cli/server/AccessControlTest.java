@@ -54,9 +54,12 @@ import io.revmirror.etcd.api.LeaseKeepAliveRequest;
 import io.revmirror.etcd.api.LeaseLeasesRequest;
 import io.revmirror.etcd.api.LeaseRevokeRequest;
 import io.revmirror.etcd.api.LeaseTimeToLiveRequest;
+import io.revmirror.etcd.api.LockGrpc;
+import io.revmirror.etcd.api.LockRequest;
 import io.revmirror.etcd.api.PutRequest;
 import io.revmirror.etcd.api.RangeRequest;
 import io.revmirror.etcd.api.TxnRequest;
+import io.revmirror.etcd.api.UnlockRequest;
 import io.revmirror.etcd.api.WatchCreateRequest;
 import io.revmirror.etcd.api.WatchGrpc;
 import io.revmirror.etcd.api.WatchRequest;
@@ -231,6 +234,16 @@ class AccessControlTest {
       assertThat(
               List.<ThrowingCallable>of(
                   () -> reader.leaseGrant(grant),
+                  () ->
+                      LockGrpc.newBlockingStub(channels.get(1))
+                          .lock(
+                              LockRequest.newBuilder()
+                                  .setName(ByteString.copyFromUtf8("secrets"))
+                                  .setLease(billingId)
+                                  .build()),
+                  () ->
+                      LockGrpc.newBlockingStub(channels.get(2))
+                          .unlock(UnlockRequest.newBuilder().setKey(put.getKey()).build()),
                   () -> reader.leaseRevoke(revoke.build()),
                   () -> billing.leaseRevoke(revoke.build()),
                   () -> billing.leaseTimeToLive(query.setId(adminId).build()),

@@ -3,6 +3,7 @@ package io.revmirror.etcd.kv;
 import static io.grpc.stub.ServerCalls.asyncUnaryCall;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.BindableService;
 import io.grpc.Context;
 import io.grpc.MethodDescriptor;
@@ -24,6 +25,7 @@ import io.revmirror.etcd.api.PutResponse;
 import io.revmirror.etcd.api.RangeRequest;
 import io.revmirror.etcd.api.RequestOp;
 import io.revmirror.etcd.api.TxnRequest;
+import io.revmirror.etcd.api.TxnResponse;
 import io.revmirror.etcd.call.Caller;
 import io.revmirror.etcd.call.EtcdErrors;
 import io.revmirror.etcd.call.EtcdMessages;
@@ -31,12 +33,14 @@ import io.revmirror.etcd.call.MonotonicRevision;
 import io.revmirror.etcd.call.UnaryResponder;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.runtime.Environment;
+import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.protocol.security.Role;
 import io.revmirror.server.service.StoreService;
 import io.revmirror.server.validation.CommitDraft;
 import io.revmirror.server.validation.CommitException;
 import io.revmirror.server.validation.CostLimitException;
 import io.revmirror.server.validation.CostMeter;
+import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -77,6 +81,11 @@ public final class KvService implements BindableService {
   /** Returns the service of the leases, which shares this one's path to the leader. */
   public BindableService createLeaseService() {
     return new LeaseService(store, responder, this::submitWrite, writes);
+  }
+
+  /** Returns the service of the locks, whose callers wait on {@code loop}. */
+  public BindableService createLockService(EventLoop loop) {
+    return new LockService(store, responder, this::runAndDecodeTransaction, writes, loop);
   }
 
   @Override
@@ -179,6 +188,22 @@ public final class KvService implements BindableService {
             .sendResponse(
                 observer, sizeGetter, () -> runTransaction(request, memory).thenApply(converter))
             .whenComplete((_, _) -> memory.close());
+  }
+
+  private CompletableFuture<TxnResponse> runAndDecodeTransaction(TxnRequest request) {
+    ResponseMemory memory = new ResponseMemory(MAX_READ_RESPONSE_BYTES);
+    return CompletableFuture.completedFuture(request)
+        .thenCompose(_ -> runTransaction(request, memory))
+        .thenApply(KvService::decodeResponse)
+        .whenComplete((_, _) -> memory.close());
+  }
+
+  private static TxnResponse decodeResponse(EncodedTxnResponse response) {
+    try {
+      return TxnResponse.parseFrom(response.toByteArray());
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private CompletableFuture<EncodedTxnResponse> runTransaction(

@@ -76,7 +76,9 @@ final class LeaderWrites {
         .thenCompose(admission -> submitAdmitted(request, admission, context, call));
   }
 
-  /** Asks the leader without a deadline, which a request that changes no row does not need. */
+  /**
+   * Asks the leader without the deadline of a call, for a request that is harmless if it is late.
+   */
   CompletableFuture<EncodedTxnResponse> queryLeader(LeaderRequest request) {
     return store
         .callLeader(request.getClientId(), request.toByteArray())

@@ -14,6 +14,7 @@ import io.revmirror.server.validation.WriteRestriction;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -91,9 +92,10 @@ class LeaseTest {
     leader.setEvaluationTime(Duration.ofMillis(200));
     var _ = submitProcedure(draft -> draft.putRow(Keys.fromString("a0"), new byte[1]));
     var _ = submitProcedure(draft -> attachRow(draft, "unapplied", ""));
+    int evaluationCount = leader.getEvaluationCount();
     CompletableFuture<Long> revocation =
         leader.getPipeline().getLeases().revokeLease(CALLER, LEASE_ID);
-    leader.advanceTime(Duration.ZERO);
+    waitForEvaluation(evaluationCount);
     CompletableFuture<?> overtaking = submitProcedure(draft -> attachRow(draft, "overtaking", ""));
 
     waitForResult(revocation);
@@ -104,13 +106,18 @@ class LeaseTest {
   }
 
   @Test
-  void expensivePutCannotJoinALeaseThatEndsMeanwhile() {
+  void expensivePutCannotJoinALeaseThatEndsAfterItsEvaluation() {
     grantLease(600);
-    leader.setEvaluationTime(Duration.ofMillis(200));
+    AtomicBoolean hasRevoked = new AtomicBoolean();
     CompletableFuture<?> put =
-        submitProcedure(draft -> attachRow(draft, "large", "x".repeat(500_000)));
-
-    waitForResult(leader.getPipeline().getLeases().revokeLease(CALLER, LEASE_ID));
+        submitProcedure(
+            draft -> {
+              attachRow(draft, "large", "x".repeat(500_000)); // Too expensive for the core loop.
+              if (!hasRevoked.getAndSet(true)) {
+                var _ = leader.getPipeline().getLeases().revokeLease(CALLER, LEASE_ID);
+                leader.advanceTime(Duration.ZERO);
+              }
+            });
 
     assertThatThrownBy(() -> waitForResult(put)).hasMessageContaining("lease not found");
     assertThat(getRowCount()).isZero();
@@ -244,6 +251,14 @@ class LeaseTest {
                 });
     leader.advanceTime(Duration.ZERO);
     return result;
+  }
+
+  /** Returns while the worker runs the evaluation after the first {@code previousCount}. */
+  private void waitForEvaluation(int previousCount) {
+    for (int step = 0; step < 1000 && leader.getEvaluationCount() == previousCount; step++) {
+      leader.advanceTime(Duration.ofMillis(1));
+    }
+    assertThat(leader.getEvaluationCount()).isEqualTo(previousCount + 1);
   }
 
   private <T> T waitForResult(CompletableFuture<T> future) {

@@ -1,0 +1,189 @@
+package io.revmirror.etcd.kv;
+
+import com.google.protobuf.ByteString;
+import io.grpc.Context;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import io.revmirror.engine.model.Lease;
+import io.revmirror.etcd.api.Compare;
+import io.revmirror.etcd.api.DeleteRangeRequest;
+import io.revmirror.etcd.api.KeyValue;
+import io.revmirror.etcd.api.LockGrpc;
+import io.revmirror.etcd.api.LockRequest;
+import io.revmirror.etcd.api.LockResponse;
+import io.revmirror.etcd.api.RangeRequest;
+import io.revmirror.etcd.api.RequestOp;
+import io.revmirror.etcd.api.TxnRequest;
+import io.revmirror.etcd.api.TxnResponse;
+import io.revmirror.etcd.api.UnlockRequest;
+import io.revmirror.etcd.api.UnlockResponse;
+import io.revmirror.etcd.call.Caller;
+import io.revmirror.etcd.call.EtcdErrors;
+import io.revmirror.etcd.call.UnaryResponder;
+import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.server.service.StoreService;
+import io.revmirror.server.validation.LeaseDraft;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * etcd's server-side locks, which jetcd uses. They exclude those of {@code etcdctl lock}: each
+ * contender puts the key {@code NAME/LEASE}, and the one with the lowest create revision holds the
+ * lock. Every step is a transaction of the caller, with its roles and limits.
+ */
+final class LockService extends LockGrpc.LockImplBase {
+  private static final Status KEY_LOST =
+      Status.ABORTED.withDescription("mutex: session is expired");
+
+  private final StoreService store;
+  private final UnaryResponder responder;
+  private final Function<TxnRequest, CompletableFuture<TxnResponse>> transactionRunner;
+  private final LeaderWrites leader;
+  private final EventLoop loop;
+
+  /**
+   * {@code transactionRunner} needs the context of the call, and {@code loop} follows the commits.
+   */
+  LockService(
+      StoreService store,
+      UnaryResponder responder,
+      Function<TxnRequest, CompletableFuture<TxnResponse>> transactionRunner,
+      LeaderWrites leader,
+      EventLoop loop) {
+    this.store = store;
+    this.responder = responder;
+    this.transactionRunner = transactionRunner;
+    this.leader = leader;
+    this.loop = loop;
+  }
+
+  @Override
+  public void lock(LockRequest request, StreamObserver<LockResponse> observer) {
+    responder.sendResponse(observer, new Contender(request)::acquireLock);
+  }
+
+  @Override
+  public void unlock(UnlockRequest request, StreamObserver<UnlockResponse> observer) {
+    responder.sendResponse(
+        observer,
+        () ->
+            transactionRunner
+                .apply(TxnRequest.newBuilder().addSuccess(createDeletion(request.getKey())).build())
+                .thenApply(
+                    reply -> UnlockResponse.newBuilder().setHeader(reply.getHeader()).build()));
+  }
+
+  private static RequestOp.Builder createDeletion(ByteString key) {
+    return RequestOp.newBuilder()
+        .setRequestDeleteRange(DeleteRangeRequest.newBuilder().setKey(key));
+  }
+
+  private static Compare.Builder createComparison(
+      ByteString key, Compare.CompareResult result, long createRevision) {
+    return Compare.newBuilder()
+        .setKey(key)
+        .setTarget(Compare.CompareTarget.CREATE)
+        .setResult(result)
+        .setCreateRevision(createRevision);
+  }
+
+  /** One call of {@code Lock}. Create it in the service method. */
+  private final class Contender {
+    private final Context context = Context.current();
+    private final Caller caller = Caller.getCurrent();
+    private final long leaseId;
+    private final ByteString prefix;
+    private final ByteString prefixEnd;
+    private final ByteString key;
+
+    Contender(LockRequest request) {
+      leaseId = request.getLease();
+      prefix = request.getName().concat(ByteString.copyFromUtf8("/"));
+      prefixEnd = request.getName().concat(ByteString.copyFromUtf8("0"));
+      key = prefix.concat(ByteString.copyFromUtf8(Long.toString(leaseId, 16)));
+    }
+
+    CompletableFuture<LockResponse> acquireLock() {
+      if (leaseId == Lease.NO_ID) {
+        throw LeaseDraft.createNotFound(); // Nothing would release the lock of a caller that dies.
+      }
+      TxnRequest.Builder creation =
+          TxnRequest.newBuilder().addCompare(createComparison(key, Compare.CompareResult.EQUAL, 0));
+      // The range makes the request fail at once for a caller that may not read the other keys.
+      creation
+          .addSuccessBuilder()
+          .getRequestRangeBuilder()
+          .setKey(prefix)
+          .setRangeEnd(prefixEnd)
+          .setCountOnly(true);
+      creation.addSuccessBuilder().getRequestPutBuilder().setKey(key).setLease(leaseId);
+      creation.addFailureBuilder().getRequestRangeBuilder().setKey(key);
+      return transactionRunner
+          .apply(creation.build())
+          .thenCompose(
+              reply -> {
+                long createRevision =
+                    reply.getSucceeded()
+                        ? reply.getHeader().getRevision()
+                        : reply.getResponses(0).getResponseRange().getKvs(0).getCreateRevision();
+                return waitForTurn(createRevision)
+                    .whenComplete(
+                        (_, error) -> {
+                          if (error != null) {
+                            leaveQueue(createRevision);
+                          }
+                        });
+              });
+    }
+
+    private CompletableFuture<LockResponse> waitForTurn(long createRevision) {
+      TxnRequest.Builder read =
+          TxnRequest.newBuilder()
+              .addCompare(createComparison(key, Compare.CompareResult.EQUAL, createRevision));
+      read.addSuccessBuilder()
+          .getRequestRangeBuilder()
+          .setKey(prefix)
+          .setRangeEnd(prefixEnd)
+          .setMaxCreateRevision(createRevision - 1)
+          .setSortTarget(RangeRequest.SortTarget.CREATE)
+          .setSortOrder(RangeRequest.SortOrder.DESCEND)
+          .setKeysOnly(true)
+          .setLimit(1);
+      return CompletableFuture.completedFuture(read.build())
+          .thenComposeAsync(transactionRunner, context.fixedContextExecutor(Runnable::run))
+          .thenCompose(
+              reply -> {
+                EtcdErrors.requireCondition(reply.getSucceeded(), KEY_LOST);
+                List<KeyValue> earlier = reply.getResponses(0).getResponseRange().getKvsList();
+                if (earlier.isEmpty()) {
+                  return CompletableFuture.completedFuture(
+                      LockResponse.newBuilder().setHeader(reply.getHeader()).setKey(key).build());
+                }
+                List<byte[]> keys =
+                    List.of(earlier.getFirst().getKey().toByteArray(), key.toByteArray());
+                return DeletionWaiter.waitForDeletion(
+                        store.getFeed(), loop, reply.getHeader().getRevision(), keys, context)
+                    .thenCompose(_ -> waitForTurn(createRevision));
+              });
+    }
+
+    /**
+     * Deletes the key, unless it holds the lock: a repeated call with the same lease may have been
+     * told so. This write therefore needs no deadline. If it fails, the key ends with its lease.
+     */
+    private void leaveQueue(long createRevision) {
+      TxnRequest.Builder deletion =
+          TxnRequest.newBuilder()
+              .addCompare(createComparison(key, Compare.CompareResult.EQUAL, createRevision))
+              .addSuccess(createDeletion(key));
+      TxnRequest.Builder unlessFirst =
+          TxnRequest.newBuilder()
+              .addCompare(
+                  createComparison(prefix, Compare.CompareResult.GREATER, createRevision - 1)
+                      .setRangeEnd(prefixEnd))
+              .addFailure(RequestOp.newBuilder().setRequestTxn(deletion));
+      var _ = leader.queryLeader(caller.createLeaderRequest().setTxn(unlessFirst).build());
+    }
+  }
+}
