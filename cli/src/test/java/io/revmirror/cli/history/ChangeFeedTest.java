@@ -18,6 +18,7 @@ import io.revmirror.client.Table;
 import io.revmirror.client.View;
 import io.revmirror.client.history.model.BackupSchedule;
 import io.revmirror.client.metrics.FeedMetrics;
+import io.revmirror.engine.model.Limits;
 import io.revmirror.protocol.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -104,6 +105,28 @@ class ChangeFeedTest extends BackupFixture {
             line ->
                 assertThat(line)
                     .contains("\"delete\"", "\"previous\":{\"value\":\"1\"", "last_in_commit"));
+  }
+
+  @Test
+  void backupYieldsPreviousValuesOfTheMaximumSize() throws InterruptedException {
+    String first = "1".repeat(Limits.MAX_VALUE_BYTES);
+    String second = "2".repeat(Limits.MAX_VALUE_BYTES - 1);
+    long revision = commitWrites("", "a=" + first);
+    waitUntilSaved();
+    commitWrites("", "a=" + second);
+    commitWrites("", "a=3", "b=" + first);
+    commitWrites("", "a=4", "b");
+    waitUntilSaved();
+    runCommand("compact").waitForJson(0);
+
+    try (ChangeFeed feed =
+        client.subscribe(
+            FeedOptions.DEFAULT.withStartAfter(revision).withBackupDirectory(backupDirectory))) {
+      assertThat(pollCommits(feed, 3))
+          .map(commit -> commit.replace(first, "first").replace(second, "second"))
+          .containsExactly("a:first>second", "a:second>3 b:>first", "a:3>4 b:first>");
+      assertThat(feed.getStatistics().backupCommitCount()).isEqualTo(3);
+    }
   }
 
   @Test

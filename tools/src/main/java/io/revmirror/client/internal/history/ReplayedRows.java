@@ -11,6 +11,7 @@ import io.revmirror.engine.batch.ChangeCursor;
 import io.revmirror.engine.batch.ChangeType;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.engine.model.Limits;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.engine.row.RowSlice;
@@ -18,6 +19,7 @@ import io.revmirror.engine.store.OffHeapEngine;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -44,6 +46,9 @@ final class ReplayedRows implements AutoCloseable {
 
   /** Each value ends with the revisions of its row, because a put sets the mod revision. */
   private final Engine engine = OffHeapEngine.createEmpty(Engine.INITIAL_REVISION, 0);
+
+  /** The last few bytes of each encoded value that exceeds {@link Limits#MAX_VALUE_BYTES}. */
+  private final Map<ByteBuffer, byte[]> excessBytesByKey = new HashMap<>();
 
   /** The changes that the engine does not have yet. */
   private final Map<ByteBuffer, BufferedRow> bufferedRows = new LinkedHashMap<>();
@@ -151,7 +156,12 @@ final class ReplayedRows implements AutoCloseable {
     if (stored == null) {
       return null;
     }
-    ByteReader reader = new ByteReader(stored.value());
+    byte[] excessBytes = excessBytesByKey.get(ByteBuffer.wrap(key));
+    ByteReader reader =
+        new ByteReader(
+            excessBytes == null
+                ? stored.value()
+                : new ByteWriter().writeRaw(stored.value()).writeRaw(excessBytes).toByteArray());
     return new StoredRow(
         key, reader.readBytes(), reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
   }
@@ -169,16 +179,27 @@ final class ReplayedRows implements AutoCloseable {
         new ChangeBatchBuilder(engine.getRevision(), engine.getWriterView().getHistoryHash())
             .beginCommit(TransactionId.NONE);
     for (BufferedRow buffered : bufferedRows.values()) {
+      excessBytesByKey.remove(ByteBuffer.wrap(buffered.key()));
       if (buffered.row() == null) {
         builder.deleteRow(buffered.key());
       } else {
-        builder.putRow(buffered.key(), encodeValue(buffered.row()), 1, 1);
+        builder.putRow(
+            buffered.key(), removeExcessBytes(buffered.key(), encodeValue(buffered.row())), 1, 1);
       }
     }
     engine.apply(builder.endCommit().build());
     engine.publish();
     bufferedRows.clear();
     bufferedBytes = 0;
+  }
+
+  private byte[] removeExcessBytes(byte[] key, byte[] encoded) {
+    if (encoded.length <= Limits.MAX_VALUE_BYTES) {
+      return encoded;
+    }
+    excessBytesByKey.put(
+        ByteBuffer.wrap(key), Arrays.copyOfRange(encoded, Limits.MAX_VALUE_BYTES, encoded.length));
+    return Arrays.copyOf(encoded, Limits.MAX_VALUE_BYTES);
   }
 
   private static byte[] encodeValue(StoredRow row) {
