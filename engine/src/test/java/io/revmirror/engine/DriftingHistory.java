@@ -17,11 +17,12 @@ public final class DriftingHistory {
   private static final int PREFIX_COUNT = 5;
   private static final int REWRITTEN_KEY_COUNT = 2000;
   private static final int STEPS_PER_VOCABULARY = 10;
+  private static final int KEPT_WORD_COUNT = 6;
   private static final int ROWS_PER_STEP = 100;
 
   private final RandomHistory history;
   private final SplittableRandom random;
-  private final byte[][] words = new byte[8][];
+  private final byte[][] words = new byte[12][];
   private int stepCount;
 
   public DriftingHistory(long seed) {
@@ -37,7 +38,8 @@ public final class DriftingHistory {
   /** Applies the next commits to each of {@code engines}, and publishes them. */
   public void publishStep(Engine... engines) {
     if (stepCount % STEPS_PER_VOCABULARY == 0) {
-      Arrays.setAll(words, _ -> nextBytes(1 + random.nextInt(24)));
+      // Some words stay, so that an evicted table's rows can be coded with a newer one.
+      Arrays.setAll(words, index -> stepCount > 0 && index < KEPT_WORD_COUNT ? words[index] : nextBytes(1 + random.nextInt(24)));
     }
     String prefix = "table" + stepCount / STEPS_PER_VOCABULARY % PREFIX_COUNT + "/";
     for (int count = 0; count < ROWS_PER_STEP; count++) {
