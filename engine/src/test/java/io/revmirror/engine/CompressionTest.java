@@ -32,9 +32,6 @@ class CompressionTest {
   private final RandomHistory history = new RandomHistory(1, KeyShape.DECIMAL, ROW_COUNT);
   private final SplittableRandom random = new SplittableRandom(1);
 
-  /** Without a tick after each batch, the rate of updates counts as high. */
-  private boolean hasTicks = true;
-
   @ParameterizedTest(name = "seed {0}")
   @ValueSource(longs = {1, 2})
   void viewsMatchTheModelWhileTablesAreReplacedAndEvicted(long seed) {
@@ -112,18 +109,16 @@ class CompressionTest {
   }
 
   @Test
-  void updatesAtAHighRateAreCodedLater() {
+  void updatesAreCodedOnceTheyCease() {
     compressed.compressValues(POLICY, Runnable::run);
     writeAllRows(() -> createJson("owner"));
     writeAllRows(() -> createJson("owner"));
     long codedBytes = getUsedBytes(compressed);
 
-    hasTicks = false;
     writeAllRows(() -> createJson("owner"));
 
     assertThat(compressed.getMemoryUsage().allocatedBytes()).isGreaterThan(codedBytes * 3 / 2);
     history.getModel().assertMatches(compressed.getWriterView());
-    compressed.reclaimMemory();
     assertThat(getUsedBytes(compressed)).isCloseTo(codedBytes, withinPercentage(2));
     history.getModel().assertMatches(compressed.getWriterView());
   }
@@ -131,15 +126,15 @@ class CompressionTest {
   @Test
   void deferredValuesAreBounded() {
     CompressionPolicy policy = new CompressionPolicy(512);
+    long maxBytes = policy.getMaxDeferredBytes(Long.MAX_VALUE);
     compressed.compressValues(policy, Runnable::run);
     writeAllRows(() -> createJson("owner"));
     long codedBytes = getUsedBytes(compressed);
 
-    hasTicks = false;
     writeAllRows(() -> createJson("owner"));
 
     assertThat(compressed.getMemoryUsage().allocatedBytes() - codedBytes)
-        .isBetween(policy.getMaxDeferredBytes() / 4, policy.getMaxDeferredBytes());
+        .isBetween(maxBytes / 4, maxBytes);
   }
 
   @Test
@@ -179,9 +174,6 @@ class CompressionTest {
         for (Engine engine : List.of(plain, compressed)) {
           engine.apply(batch);
           engine.publish();
-          if (hasTicks) {
-            engine.reclaimMemory();
-          }
         }
       }
     }
@@ -208,6 +200,8 @@ class CompressionTest {
   }
 
   private static long getUsedBytes(Engine engine) {
+    // The first tick ends the interval of the last updates.
+    engine.reclaimMemory();
     while (engine.reclaimMemory()) {
       Thread.onSpinWait();
     }

@@ -39,7 +39,12 @@ public final class DriftingHistory {
   public void publishStep(Engine... engines) {
     if (stepCount % STEPS_PER_VOCABULARY == 0) {
       // Some words stay, so that an evicted table's rows can be coded with a newer one.
-      Arrays.setAll(words, index -> stepCount > 0 && index < KEPT_WORD_COUNT ? words[index] : nextBytes(1 + random.nextInt(24)));
+      Arrays.setAll(
+          words,
+          index ->
+              stepCount > 0 && index < KEPT_WORD_COUNT
+                  ? words[index]
+                  : nextBytes(1 + random.nextInt(24)));
     }
     String prefix = "table" + stepCount / STEPS_PER_VOCABULARY % PREFIX_COUNT + "/";
     for (int count = 0; count < ROWS_PER_STEP; count++) {

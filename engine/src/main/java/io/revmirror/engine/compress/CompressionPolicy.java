@@ -10,13 +10,16 @@ public record CompressionPolicy(int sampleBytes) {
   public static final CompressionPolicy NONE = new CompressionPolicy(0);
   public static final CompressionPolicy DEFAULT = new CompressionPolicy(256 << 10);
 
-  /** Returns the bytes of updated values in one tick of 50 ms above which coding is deferred. */
-  public long getMaxUpdatedBytesPerTick() {
-    return 2L * sampleBytes;
+  /** Returns whether {@code updatedBytes} of values in a tick of 50 ms leave no time for coding. */
+  public boolean isUpdateRateHigh(long updatedBytes) {
+    return updatedBytes > 2L * sampleBytes;
   }
 
-  /** Returns the bound on the values whose coding is deferred. */
-  public long getMaxDeferredBytes() {
-    return 1024L * sampleBytes;
+  /** Returns the bound on the values that await coding, at {@code updatedBytes} in a tick. */
+  public long getMaxDeferredBytes(long updatedBytes) {
+    if (updatedBytes <= sampleBytes / 32) {
+      return 0;
+    }
+    return (isUpdateRateHigh(updatedBytes) ? 1024L : 256L) * sampleBytes;
   }
 }

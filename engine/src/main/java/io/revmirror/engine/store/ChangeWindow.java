@@ -76,7 +76,7 @@ final class ChangeWindow {
   int finishWindow() {
     int count = changeCount;
     changeCount = 0;
-    memory.hashTable().prefetchVersions(hashes, count, versions);
+    memory.hashTable().prefetchWrittenVersions(hashes, count, versions);
     for (int index = 0; index < count; index++) {
       if (versions[index] == NativeMemory.NULL) {
         memory.hashTable().prefetchCounters(hashes[index]);

@@ -6,13 +6,15 @@ import io.revmirror.engine.row.RowVersion;
 import java.util.Arrays;
 
 /**
- * The rows whose newest value is compressible but not yet coded. Coding would limit the rate at
- * which the writer applies updates. So while that rate is high, an update of a coded row is stored
- * as it is, within a bound, and a slow sweep codes these rows afterward. Deferring at any rate
- * costs more than it saves, because each row would change its size twice.
+ * The rows whose newest value is compressible but not yet coded. Coding an update more than doubles
+ * its cost when the encoder's tables have left the processor's cache. So an update of a coded row
+ * is stored as it is, within a bound that grows with the rate of updates, and hot rows stay
+ * uncoded. A slow sweep makes room near that bound, and codes all rows once the updates have almost
+ * ceased.
  */
 final class DeferredRows {
   private static final int MAX_SCANNED_WORDS = 1024;
+  private static final int SWEEP_HEADROOM_DIVISOR = 16;
 
   /** A bit for each row id. */
   private long[] words = new long[0];
@@ -36,11 +38,10 @@ final class DeferredRows {
   }
 
   boolean isSweepDue() {
-    return rowCount > 0 && !isUpdateRateHigh();
-  }
-
-  private boolean isUpdateRateHigh() {
-    return Math.max(updatedBytes, previousUpdatedBytes) > policy.getMaxUpdatedBytesPerTick();
+    long maxBytes = policy.getMaxDeferredBytes(getUpdatedBytes());
+    return rowCount > 0
+        && valueBytes >= maxBytes - maxBytes / SWEEP_HEADROOM_DIVISOR
+        && !policy.isUpdateRateHigh(getUpdatedBytes());
   }
 
   /** Returns whether the value that replaces {@code previous}, which may be NULL, is deferred. */
@@ -54,7 +55,7 @@ final class DeferredRows {
       return false;
     }
     updatedBytes += valueLength;
-    if (!isUpdateRateHigh() || valueBytes + valueLength >= policy.getMaxDeferredBytes()) {
+    if (valueBytes + valueLength >= policy.getMaxDeferredBytes(getUpdatedBytes())) {
       return false;
     }
     int rowId = RowVersion.getRowId(previous);
@@ -92,5 +93,9 @@ final class DeferredRows {
       nextWordIndex = nextWordIndex + 1 == words.length ? 0 : nextWordIndex + 1;
     }
     return count;
+  }
+
+  private long getUpdatedBytes() {
+    return Math.max(updatedBytes, previousUpdatedBytes);
   }
 }
