@@ -82,7 +82,7 @@ The nodes had no AOT cache, except in the last run of the second row. We expecte
 The peak is below that of 33f8fd15, though the two were not alternated, and this series begins in overload and never leaves it. Full windows hold about 1,900 transactions instead of about 1,000, so 17 to 27% conflict
 instead of 15%, and 4% below the capacity. A conflict costs the core loop a second request and about 8 µs of lock handling. At 80,000 offered, with 27% of conflicts, requests wait 14 ms for that loop, so it is again the bottleneck. No other loop exceeded 66%.
 
-What stands in the way, in the order in which we would try it:
+What stood in the way, in the order in which we meant to try it. [The next measurements](peak-rate.md) found otherwise.
 
 1. **Retry locks.** They were 45% of the pipeline's profile before the last step, in sorted sets, map entries and queues for each range. A first conflict on a key that has no queue could be answered without a lock.
 2. **Sends.** The loop copies and sends each batch once for each follower, which took a tenth of its profile with two followers.
