@@ -42,6 +42,17 @@ class StreamHedgerTest {
   }
 
   @Test
+  void commitBehindAnEndedOneIsOverdueTwoMediansAfterItsOwnStart() {
+    CompletableFuture<Boolean> firstArrival = new CompletableFuture<>();
+    hedger.watchCommit(firstArrival);
+    loop.advanceClock(MEDIAN_NANOS);
+    hedger.watchCommit(new CompletableFuture<>());
+    firstArrival.complete(true);
+    loop.advanceClock(2 * MEDIAN_NANOS);
+    assertThat(fetchTimesNanos).containsExactly(3 * MEDIAN_NANOS);
+  }
+
+  @Test
   void revisionIsOverdueAfterOneMedian() {
     hedger.watchRevision(new CompletableFuture<>());
     loop.advanceClock(2 * MEDIAN_NANOS);
