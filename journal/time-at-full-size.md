@@ -63,3 +63,9 @@ The median echo took 3.6 to 5.1 ms instead of 2.1 to 2.8. It does show the syste
 - The median wait in the leader's queue under overload fell from 22 ms to 3.
 - **What stands in the way now is not the leader.** It is the round trip under steal, which every turn on a hot key pays, and mirrors whose own machine is short of processor time.
 - **Snapshots yield to noise.** Their [rate](snapshot-congestion-control.md) falls when round trips rise. The likely cause of the slow starts is that steal raises them without any queue, even on an idle store. That was not confirmed.
+
+## After the changes to checkpoints, snapshot transfer and probes
+
+Sixty mirrors of 20 million rows still do not fit on one machine, and its loopback has no link to fill. So: does a cold start now approach the links' limit,
+with and without peers, and what does a burst with the leader's loss cost where every process has its own cores? The same 21 machines then answer T3 and T14,
+whose mirrors need more than 32 cores.
