@@ -69,3 +69,31 @@ The median echo took 3.6 to 5.1 ms instead of 2.1 to 2.8. It does show the syste
 Sixty mirrors of 20 million rows still do not fit on one machine, and its loopback has no link to fill. So: does a cold start now approach the links' limit,
 with and without peers, and what does a burst with the leader's loss cost where every process has its own cores? The same 21 machines then answer T3 and T14,
 whose mirrors need more than 32 cores.
+
+**The run of 10d7da6f answers only the first question.** It had the same machines, with a coordinator of 4 vCPUs. We replaced the three VMs with the most steal, but others took their place: in most phases a quarter
+of the VMs lost 2.5 to 4.6 of their 8 cores, and the echo's own p99 was 33 to 42 ms. We therefore left out T14. Each row is one run.
+
+```sh
+reload --mode cold [--peers 8000] --mirrors 15 --reloading-mirrors 60 --records 20000000 --rate 6000 --warm-up-seconds 60 --seconds 100   # 70 with peers
+failover --burst --fault external --mirrors 60 --records 1000000 --seconds 21 --warm-up-seconds 40
+fleet --mirrors 300 --read-rate 15000 --rate 6000 --warm-up-seconds 150 --seconds 30
+```
+
+| Phase | Took | Limit | Half; 90%; last | Where the time went | Why the last were last |
+|---|---|---|---|---|---|
+| Load 20 million rows | 136 s | 52 s | | Waiting. Nodes had 3.5 idle cores and lost 1.4. The apply thread computed for 62%, the checkpoint writer for 48%; the leader's link was 40% full, and the disks 19% busy. | Two followers lost 2.1 and 2.6 cores. |
+| Start 60 cold mirrors, idle store | 94 s | 28 s on the links; 28 s of processor time, at 55 s for each mirror | | Computing: mirror machines ran 4.8 cores, and their load threads waited four times as long as they ran. | Not analyzed |
+| The same beside 15 serving mirrors and 6,000 txn/s | 124 s; 14,433 transactions failed, 1,510 reads refused | 32 s of processor time | 54 s; not recorded; 124 s | Computing. The followers sent up to 1.1 GB/s together, and VMs without steal were done in 35 to 45 s with no idle core. | On four VMs with 3 to 4 cores of steal, a serving mirror's loop got 0.16 of the 0.18 to 0.27 core that it needed, and fell 9 s behind. |
+| The same with peers | 87 s; 15,296 failed, no read refused | 32 s | 55 s; not recorded; 87 s | Computing. The store sent 0.9 of 43 GB. | Of the slowest transactions' 3.15 s, retry lock 2.9 |
+| 6,000 txn/s | p50 12 ms, p99 203 | p99 78 ms | | Not recorded | |
+| 25,000 txn/s | 23,400 committed, p50 34 ms; over 1% failed, 257 reads refused | p99 606 ms | | Not recorded | Three mirror machines had under one idle core, and lost 4 each. |
+| 50,000 txn/s | 41,100 committed, p50 906 ms; over 1% failed, 469 reads refused | p99 97 ms | | Not recorded | |
+| Burst to 24,000 txn/s, leader killed, 1 million rows | 151 failed; commits stopped for at most 30 ms | Not computed | p99 by second: 130 to 280, then 2,000 to 6,300 until the end, 12 s after the burst | Network and wake-ups 12.6 of 24 ms | Of 3,651 ms: retry lock 3,016, window 565 |
+| 300 mirrors (T3), 1 million rows | p50 32 ms; 10,386 failed, 28 reads refused | 14 and 322 ms | | Network and wake-ups 14 of 25 ms. Mirror loops waited twice as long as they ran. | Of 7,350 ms, retry lock 7,273 |
+
+We stopped the three `fleet` phases' final comparison of the store with the model after four minutes, which lost their traces, so they have no verdict on wrong answers. The burst and T3 had none.
+
+- **A cold start is now bound by the mirrors' processors, not by the links.** Four downloads with eight threads each starved the serving mirror beside them. A download now runs only as many threads as its process gets cores; that has not run on separate machines.
+- **A hot key has one turn for each commit latency.** The hottest is written 50 times a second. Once steal raises a turn above 20 ms, its queue grows at the *steady* rate, so a burst's backlog never drains. Even the bound was 78 to 606 ms.
+  Only fewer turns (updates at the leader) or quieter machines remove that.
+- The slow-leader rule moved the leadership eight times in 25 minutes, as the steal moved between nodes. No election followed a timeout.
