@@ -156,6 +156,9 @@ final class SendWindow {
   /** The longest timeout of a call that has waited in vain since the queue was last empty. */
   private long overloadedTimeoutNanos;
 
+  /** The shortest timeout of a call that has waited since the queue was last empty. */
+  private long minTimeoutNanos;
+
   SendWindow(ClientContext context, WindowLimit limit) {
     this.context = context;
     this.limit = limit;
@@ -199,11 +202,13 @@ final class SendWindow {
   private void enqueueSlot(Slot slot, long nowNanos) {
     if (waitingSlots.isEmpty()) {
       overloadedTimeoutNanos = 0;
+      minTimeoutNanos = slot.timeoutNanos;
     } else if (slot.timeoutNanos <= overloadedTimeoutNanos
         && estimateWaitNanos(nowNanos) > slot.timeoutNanos / 2) {
       slot.admission.completeExceptionally(createRefusal(slot));
       return;
     }
+    minTimeoutNanos = Math.min(minTimeoutNanos, slot.timeoutNanos);
     slot.arrivalNanos = nowNanos;
     slot.admittedSizeAtArrival = admittedSize;
     waitingSize += slot.size;
@@ -259,14 +264,18 @@ final class SendWindow {
   }
 
   /** Leaves a call the time for a retry, and more on a slow system. */
-  private long getMaxWaitNanos(Slot slot) {
-    long quarterNanos = slot.timeoutNanos / 4;
+  private long getMaxWaitNanos(long timeoutNanos) {
+    long quarterNanos = timeoutNanos / 4;
     return 3 * quarterNanos - Math.min(quarterNanos, 2 * lastLatencyNanos);
   }
 
   private synchronized List<Slot> removeOverdueSlots(long nowNanos) {
+    Slot oldest = waitingSlots.peek();
+    if (oldest == null || nowNanos - oldest.arrivalNanos <= getMaxWaitNanos(minTimeoutNanos)) {
+      return List.of();
+    }
     List<Slot> overdue =
-        removeWaitingSlots(slot -> nowNanos - slot.arrivalNanos > getMaxWaitNanos(slot));
+        removeWaitingSlots(slot -> nowNanos - slot.arrivalNanos > getMaxWaitNanos(slot.timeoutNanos));
     for (Slot slot : overdue) {
       overloadedTimeoutNanos = Math.max(overloadedTimeoutNanos, slot.timeoutNanos);
     }

@@ -86,6 +86,18 @@ class SendWindowTest {
   }
 
   @Test
+  void callBehindOneWithALongerTimeoutIsRefusedInTime() {
+    window.requestSlot(10, TIMEOUT_NANOS).markSent();
+    SendWindow.Slot first = window.requestSlot(1, TIMEOUT_NANOS);
+    SendWindow.Slot second = window.requestSlot(1, SECONDS.toNanos(1));
+
+    cluster.scheduler.runForMillis(800);
+
+    assertThat(first.admission).isNotDone();
+    assertThat(second.admission).isCompletedExceptionally();
+  }
+
+  @Test
   void slowBodyCountsAgainOnlyOnceItSends() {
     SendWindow.Slot slow = window.requestSlot(10, TIMEOUT_NANOS);
     SendWindow.Slot waiting = window.requestSlot(1, TIMEOUT_NANOS);
