@@ -275,7 +275,8 @@ final class SendWindow {
       return List.of();
     }
     List<Slot> overdue =
-        removeWaitingSlots(slot -> nowNanos - slot.arrivalNanos > getMaxWaitNanos(slot.timeoutNanos));
+        removeWaitingSlots(
+            slot -> nowNanos - slot.arrivalNanos > getMaxWaitNanos(slot.timeoutNanos));
     for (Slot slot : overdue) {
       overloadedTimeoutNanos = Math.max(overloadedTimeoutNanos, slot.timeoutNanos);
     }
