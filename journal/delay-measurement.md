@@ -25,6 +25,7 @@ A round probes all followers at once. That removes the rotation, the trial, the 
 Deleted without a loss in `SlowFollowerTable 5 12 2000`: the outlier count (under 3% loss the p99 is 9.0-9.5 ms, and was 9.6-10.0; it took
 minutes to act), the doubling after a relapse, and the second subscription during a move. In the first 2 s of the five other faults the p99 is
 13.3-15.3 ms, and was 13.2-15.4. A steady client sends four probes a second instead of two.
+The extra rounds and the moves have [budgets](wide-fleet.md#changes).
 
 ## Hedging
 

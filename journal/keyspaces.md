@@ -68,6 +68,17 @@ A partial mirror's own commits, alternated with those of a full one on three nod
 | Partial, a key inside its scope | 2.30, 1.33 | 9.9, 6.7 |
 | Partial, a key outside | 2.34, 1.33 | 10.0, 6.5 |
 
+Two nodes side by side on four cores, each with `KeyspaceDriver ENDPOINT write 6000 140 2`, and only one with 50 keyspaces. Cells are the cores of the node without and with them, as ranges of three intervals of 10 s:
+
+| | Core loop | Client loops | Engine worker |
+|---|---|---|---|
+| No subscriber | 0.214-0.222; 0.211-0.222 | 0.211-0.220; 0.211-0.222 | 0.041-0.048; 0.042-0.050 |
+| 250 streams of one keyspace each, on the second | 0.185-0.199; 0.169-0.185 | 0.199-0.206; 0.382-0.409 | 0.036-0.039; 0.038-0.041 |
+
+So keyspaces cost a commit nothing on the threads that decide it, and 4% of applying. A stream costs its node 0.8 millicores, without probes.
+
+Reading the next log extent while slicing the current one was tried for a cold mirror, and dropped. With about 50 MB of log, the median start in a warm JVM took 177 ms instead of 188, in 20 alternated pairs. An empty log takes about 70.
+
 ## What went wrong
 
 - The first running cluster never finished `keyspace create`. The model test fed the engine's catalog to the slicer, but a node uses that of `ReplicatedState`, which ignored prefix entries.

@@ -24,7 +24,7 @@ T14 asks for 1,000 mirrors at an unchanged transaction p99. This entry lists wha
 | Each report of a barrier made the core loop scan all permit holders. | Only the report of the slowest holder does. | With 512 holders 71-128 µs instead of 1,259-1,532 for each barrier, and with 250, 40-84 instead of 293-391 (`drivers/java/PermitScan.java`, three alternating runs). |
 | `status` printed a line for each mirror. | Above 100, it prints counts and the 20 worst. | |
 
-## T14 on 32 cores: missed
+## The first runs of T14
 
 `drivers/measure-wide-fleet fleet --warm-up-seconds 40 --seconds 15`: 20 full mirrors, 980 partial ones in ten JVMs, a million records and 6,000 txn/s. The target is a p99 of 20 ms.
 There is one run of each variant, on nodes without an AOT cache. All but the first have the longer coalescing that is described below. Messages were counted by a temporary patch, on two voters.
@@ -44,12 +44,54 @@ and its JVM may still have been compiling.
 Saturation then adds load. Noise puts the mirrors in doubt about their source, so a follower answers two to four times the routine 1,000 delay probes a second, and about a sixth of its mirrors
 move each second, each with a new connection. With two replicas, the voters still had about half of the mirrors, presumably because the replicas looked slow. So that run does not show what moving mirrors off the voters gains.
 
-The next step is a budget on both: a client that has just moved, or whose rounds find nobody slow, should wait longer before the next. It must still pass `SlowFollowerTest`. Then measure on separate machines.
+## Longer coalescing for all readers: removed
 
-## Longer coalescing: removed
+A node coalesces every subscriber's batches for 0.33 ms times the number of subscribers, up to 12 ms. Commit 96769c4e counted only the committing subscribers for their interval, and let the others' grow to 50 ms.
+We expected to save three cores. The one pair above shows 0.4 cores less in the partial mirrors and about 1 in the nodes, and a worse latency, so it was removed. That pair misled: probes and moves took what the deliveries gave up.
 
-A node coalesces every subscriber's batches for 0.33 ms times the number of subscribers, up to 12 ms. With 250 on a node, that seemed too long for the few
-that commit, and too short for the rest, each of which is woken up to 80 times a second. Commit 96769c4e counted only the committing subscribers for their interval, and let the others' grow to 50 ms.
+## The bound
 
-We expected to save three cores. The one pair above shows 0.4 cores less in the partial mirrors and about 1 in the nodes, and a worse latency. One saturated pair compares little, but the change
-delays propagation for certain, so it was removed.
+A partial mirror's cost is its wake-ups. Each finds cold caches, so the profile is flat: 44 µs on a lightly loaded machine, 80 to 100 µs on a full one, and about 400 µs in a JVM of its own on a contended host. The kernel has 30% of that.
+
+| Each second, for a busy keyspace | Needed | Before | Now |
+|---|---|---|---|
+| Timers that send a probe | 10 | 10 | 10 |
+| Other ticks | 0 | 10 | 10 |
+| Probe replies, which bring the pending changes | 10 | 10 | 10 |
+| Other deliveries, for a propagation of 50 ms | 10 | Up to 80 | 10 |
+| Timers and replies of delay probes | 0 | Up to 6 for each of 1 to 10 rounds | Up to 5 for one round |
+| The watchdog thread | 0 | 4 | 4 |
+| Measured on the loop, with preemptions | | 108 | 47 to 63 |
+
+The 30 needed wake-ups take 60 system calls in the mirror and 30 on its node. At the measured kernel time of 13 µs for each wake-up, plus 1.1 ms for applying and freeing the rows, the bound is about 1.5 millicores.
+
+## Changes
+
+They were timed together, so the gains by themselves are counts from the simulation and shares of profiles.
+
+| Cause | Change | Gain by itself |
+|---|---|---|
+| Under lasting noise a client was always in doubt, so it sent ten rounds of delay probes a second and kept moving. | Token buckets for extra rounds and for moves | At most 1.5 rounds a second and one move in 30 s. `SlowFollowerTest` passes with seeds 1 to 9. |
+| After a stall, 1,000 mirrors spent those reserves at once: up to 192,000 probes. | Each extra round needs a commit or a fresh read since the last. | A mirror that only reads stays at one round a second, and needs up to 7 s instead of 2 to leave a slow node. |
+| A busy keyspace woke its mirror 80 times a second, or 265 times on a node with few subscribers. | A partial mirror that does not commit coalesces for 50 ms after each change. Full mirrors are unchanged. | 18 to 30 deliveries a second instead of 193 (`PartialMirrorSyncTest`). A change after a quiet 50 ms is not delayed. |
+| Each batch of 32 KiB ended the coalescing of every subscriber. | Not that of a partial mirror whose own share is small, until 512 KiB of log have passed. Beyond 1 MiB, each subscriber would decode and slice the batches by itself. | Not timed |
+| The tick listed and sorted the links with streams. | One cached list; a source is reconsidered once for each round. | 7.3% of a partial mirror's profile before; `ClusterConnections` has 2.5% of a smaller total now. |
+| Every client dialed a stopped node 2.5 times a second. | Every 1.6 s, while it has the leader and two other nodes | The dials were about 30% of an idle mirror's CPU time, without the compilers; there are a quarter as many (`RedialTest`). |
+
+Rejected: [running two ticks in one wake-up](patches/quiet-ticks.patch) while a client is quiet. In two JVMs side by side, with 100 partial mirrors each, the loop woke 36 times a second instead of 46, and took 3.4-3.7 millicores instead of 3.8-4.0.
+That is half a core for 1,000 mirrors, and a dozen timeouts count ticks.
+Sharing the watchdog thread saves nothing in a process with one mirror.
+
+## T14 on 32 cores
+
+`drivers/measure-wide-fleet fleet --warm-up-seconds 40 --seconds 15 --rate 6000,6000,6000`, with AOT caches. Each row is one run or phase.
+
+| Code | Seconds of load | p50, ms | p99, ms | Leader changes | Millicores of a partial mirror |
+|---|---|---|---|---|---|
+| 591d0463 | 40-55 | 19.8 | 5,809; 347 failed | 0 | 8.4 |
+| The budgets, the coalescing and the tick | 40-55 | 9.4 | 3,334 | 1 | |
+| | About 60-75 | 3.4 | 60 | 0 | |
+| | About 80-95 | 3.0 | 10.0 | 0 | 5.2 |
+| The same, `failover`; the p99 of each second before the kill was 9-22 ms | 40-55 | 11.3 | 2,777; 4 failed | 1 | 8.1 |
+
+The host withheld 102 s over these three runs. No read was refused. The other three changes came from the last row, in which a partial mirror took half as much again.
