@@ -71,12 +71,15 @@ They were timed together, so the gains by themselves are counts from the simulat
 
 | Cause | Change | Gain by itself |
 |---|---|---|
-| Under lasting noise a client was always in doubt, so it sent ten rounds of delay probes a second and kept moving. | Token buckets for extra rounds and for moves | At most 1.5 rounds a second and one move in 30 s. `SlowFollowerTest` passes with seeds 1 to 9. |
+| Under lasting noise a client was always in doubt, so it sent ten rounds of delay probes a second and kept moving. | Token buckets for extra rounds and for moves | At most 1.5 rounds a second and one move in 30 s. |
 | After a stall, 1,000 mirrors spent those reserves at once: up to 192,000 probes. | Each extra round needs a commit or a fresh read since the last. | A mirror that only reads stays at one round a second, and needs up to 7 s instead of 2 to leave a slow node. |
 | A busy keyspace woke its mirror 80 times a second, or 265 times on a node with few subscribers. | A partial mirror that does not commit coalesces for 50 ms after each change. Full mirrors are unchanged. | 18 to 30 deliveries a second instead of 193 (`PartialMirrorSyncTest`). A change after a quiet 50 ms is not delayed. |
 | Each batch of 32 KiB ended the coalescing of every subscriber. | Not that of a partial mirror whose own share is small, until 512 KiB of log have passed. Beyond 1 MiB, each subscriber would decode and slice the batches by itself. | Not timed |
 | The tick listed and sorted the links with streams. | One cached list; a source is reconsidered once for each round. | 7.3% of a partial mirror's profile before; `ClusterConnections` has 2.5% of a smaller total now. |
 | Every client dialed a stopped node 2.5 times a second. | Every 1.6 s, while it has the leader and two other nodes | The dials were about 30% of an idle mirror's CPU time, without the compilers; there are a quarter as many (`RedialTest`). |
+
+At first a client's initial 16 rounds needed commits too. They then overlapped the start of the noise in `SlowFollowerTest`, and 7 of 30 seeds moved a mirror. A round that straddles that start gives one node a clean sample more than
+the others, which makes them slow for one round. The weakness remains, but it needs a round in flight at that moment.
 
 Rejected: [running two ticks in one wake-up](patches/quiet-ticks.patch) while a client is quiet. In two JVMs side by side, with 100 partial mirrors each, the loop woke 36 times a second instead of 46, and took 3.4-3.7 millicores instead of 3.8-4.0.
 That is half a core for 1,000 mirrors, and a dozen timeouts count ticks.

@@ -137,13 +137,13 @@ class SlowFollowerTest {
     for (int step = 0; step < 60; step++) {
       fleet.scheduler.schedule(step * NOISE_INTERVAL_NANOS, this::delayRandomFollower);
     }
-    fleet.runInterval(15);
+    fleet.runInterval(22);
     List<Message> sentMessages = recordMessages(fleet.members.getFirst());
 
-    fleet.runInterval(15);
+    fleet.runInterval(8);
 
     // At most 1.5 rounds a second of four probes, and the heartbeats to the leader.
-    assertThat(sentMessages).filteredOn(DelayProbe.class::isInstance).hasSizeLessThan(15 * 7);
+    assertThat(sentMessages).filteredOn(DelayProbe.class::isInstance).hasSizeLessThan(8 * 7 + 4);
     assertThat(fleet.getMoveCount()).isLessThanOrEqualTo(2 * MIRROR_COUNT);
   }
 

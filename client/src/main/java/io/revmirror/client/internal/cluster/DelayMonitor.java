@@ -76,7 +76,7 @@ public final class DelayMonitor {
   private boolean isRoundRequested;
   private boolean hasNewSamples;
 
-  /** Whether a caller has waited since the last extra round, or a replica is unmeasured. */
+  /** Whether a caller has waited since the last extra round, or a replica or every node is unmeasured. */
   private boolean isExtraRoundPermitted;
 
   private long tickCount;
@@ -232,6 +232,7 @@ public final class DelayMonitor {
     }
     List<NodeLink> links =
         round.links.stream().filter(link -> link.getRoundTrips().isFull()).toList();
+    isExtraRoundPermitted |= links.isEmpty();
     medianNanos = getLeastNanos(links, 50);
     long tailNanos = getLeastNanos(links, 80);
     for (NodeLink link : links) {
