@@ -72,6 +72,6 @@ bytes and adds the round trips of TCP and TLS to each connection. It has no cong
 | 70 ms | 2.34 | 22.6 | 181 | 949 | 0 |
 | 150 ms | 2.34 | 23.0 | 267 | 1,473 | 0 |
 
-The p99 at home was 6.8 ms. The run without regions is missing, so the limit of 1.1 times is unchecked, and so is T3 ([see also](wide-fleet.md#t14-on-32-cores-missed)).
+The p99 at home was 6.8 ms. The run without regions is missing, so the limit of 1.1 times is unchecked, and so is T3 ([see also](wide-fleet.md#t14-on-32-cores)).
 
 The stream crosses once. A fallback over 150 ms leaves 0.5 s of the staleness bound, so a region that is over 200 ms away needs two replicas.

@@ -76,7 +76,10 @@ public final class DelayMonitor {
   private boolean isRoundRequested;
   private boolean hasNewSamples;
 
-  /** Whether a caller has waited since the last extra round, or a replica or every node is unmeasured. */
+  /**
+   * Whether a caller has waited since the last extra round, or a replica or every node is
+   * unmeasured.
+   */
   private boolean isExtraRoundPermitted;
 
   private long tickCount;
