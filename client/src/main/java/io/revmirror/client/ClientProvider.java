@@ -36,7 +36,7 @@ public interface ClientProvider {
       Scope scope,
       @Nullable Path cacheDirectory,
       @Nullable Endpoint peerEndpoint,
-      boolean compressesValues);
+      @Nullable Boolean compressesValues);
 
   /** Waits until {@code mirror} serves reads, or makes no progress for {@code timeoutNanos}. */
   void waitForFirstLoad(Mirror mirror, long timeoutNanos);

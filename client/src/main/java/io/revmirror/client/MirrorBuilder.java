@@ -17,7 +17,7 @@ public final class MirrorBuilder extends ClientBuilder<MirrorBuilder> {
   private @Nullable Path cacheDirectory;
   private @Nullable Endpoint peerEndpoint;
   private Scope scope = Scope.ALL;
-  private boolean compressesValues = true;
+  private @Nullable Boolean compressesValues;
 
   MirrorBuilder() {}
 
@@ -69,8 +69,9 @@ public final class MirrorBuilder extends ClientBuilder<MirrorBuilder> {
   }
 
   /**
-   * Sets whether the mirror compresses the values in its memory. Without that, it typically needs
-   * almost twice the memory, but reads values of several kilobytes faster. Default: true.
+   * Sets whether the mirror compresses the values in its memory. That typically saves a third to a
+   * half of it, and makes reads a tenth to a third slower. Default: once the keys and values have
+   * 256 MiB.
    */
   public MirrorBuilder compressValues(boolean isEnabled) {
     compressesValues = isEnabled;

@@ -82,6 +82,26 @@ class CompressionTest {
   }
 
   @Test
+  void dataIsCompressedOnlyFromAMinimumSize() {
+    writeAllRows(() -> createJson("owner"));
+    CompressionPolicy policy =
+        new CompressionPolicy(POLICY.sampleBytes(), plain.getWriterView().getDataBytes() * 5 / 4);
+    compressed.compressValues(policy, Runnable::run);
+
+    writeAllRows(() -> createJson("owner"));
+    assertThat(countTables(compressed)).isZero();
+    try (Engine loaded = EncodedSnapshot.copyEngine(plain, 4 << 20, policy)) {
+      assertThat(countTables(loaded)).isZero();
+    }
+
+    writeAllRows(() -> createJson("owner_with_a_longer_name"));
+    assertThat(countTables(compressed)).isOne();
+    try (Engine loaded = EncodedSnapshot.copyEngine(plain, 4 << 20, policy)) {
+      assertThat(countTables(loaded)).isOne();
+    }
+  }
+
+  @Test
   void randomBytesTakeNoMoreMemoryAndNoTable() {
     compressed.compressValues(POLICY, Runnable::run);
 

@@ -56,7 +56,7 @@ public final class CompressionDriver {
       try (Engine loaded =
           measureLoad(
               path,
-              arguments[2].equals("plain") ? CompressionPolicy.NONE : CompressionPolicy.DEFAULT)) {
+              arguments[2].equals("plain") ? CompressionPolicy.NONE : CompressionPolicy.ALWAYS)) {
         if (arguments.length > 3) {
           measureCacheWrite(loaded, Path.of(arguments[3]));
         }

@@ -64,6 +64,10 @@ public final class StoredTables {
                 .writeByte(group.expectedRatioPercent));
   }
 
+  public boolean isEmpty() {
+    return tablesById.isEmpty();
+  }
+
   SortedMap<Integer, SymbolTable> getTablesById() {
     return tablesById;
   }

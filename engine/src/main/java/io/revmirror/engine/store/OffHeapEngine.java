@@ -54,6 +54,12 @@ public final class OffHeapEngine implements Engine {
   /** Stays set if an invalid change or a failed allocation interrupts the writer. */
   private boolean hasPartialWrite;
 
+  private CompressionPolicy compression = CompressionPolicy.NONE;
+  private Executor trainingExecutor = Runnable::run;
+
+  /** Whether the data has yet to reach the size from which it is compressed. */
+  private boolean isCompressionPending;
+
   private volatile long maxRetainedBytes = Long.MAX_VALUE;
   private volatile double retainedShare;
 
@@ -80,6 +86,9 @@ public final class OffHeapEngine implements Engine {
   public synchronized long[] applyBatches(List<ChangeBatch> batches) {
     requireWritable();
     writer.requireContinuation(batches);
+    if (isCompressionPending && hasEnoughDataToCompress()) {
+      selectCompression(true);
+    }
     hasPartialWrite = true;
     long[] digests = writer.applyBatches(batches);
     writerView.setState(writer.captureState());
@@ -94,8 +103,9 @@ public final class OffHeapEngine implements Engine {
 
   @Override
   public synchronized void compressValues(CompressionPolicy policy, Executor trainingExecutor) {
-    memory.learner().setPolicy(policy, trainingExecutor);
-    memory.deferredRows().setPolicy(policy);
+    compression = policy;
+    this.trainingExecutor = trainingExecutor;
+    selectCompression(memory.tables().getTableCount() > 0 || hasEnoughDataToCompress());
   }
 
   @Override
@@ -206,6 +216,17 @@ public final class OffHeapEngine implements Engine {
       throw new IllegalStateException(
           "the engine failed to complete a write after revision " + writerView.getRevision());
     }
+  }
+
+  private boolean hasEnoughDataToCompress() {
+    return writerView.getDataBytes() >= compression.minDataBytes();
+  }
+
+  private void selectCompression(boolean isActive) {
+    CompressionPolicy policy = isActive ? compression : CompressionPolicy.NONE;
+    memory.learner().setPolicy(policy, trainingExecutor);
+    memory.deferredRows().setPolicy(policy);
+    isCompressionPending = !isActive;
   }
 
   private void requireWritable() {

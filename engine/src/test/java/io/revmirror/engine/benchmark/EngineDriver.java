@@ -33,7 +33,7 @@ public final class EngineDriver implements BiFunction<String, List<byte[]>, Long
               .getLocation()
               .getPath()
               .contains("compressed")) {
-        Object policy = method.getParameterTypes()[0].getField("DEFAULT").get(null);
+        Object policy = method.getParameterTypes()[0].getField("ALWAYS").get(null);
         method.invoke(engine, policy, (Executor) Runnable::run);
       }
     }

@@ -266,11 +266,11 @@ class MirrorTest {
       }
     }
     fixture.compactHistory();
-    Mirror plain = fixture.connectMirror(builder -> builder.compressValues(false));
+    Mirror plain = fixture.connectMirror();
 
     for (boolean isCached : List.of(false, true)) {
       try (Mirror mirror =
-          fixture.connectMirror(builder -> builder.cacheDirectory(directory.resolve("cache")))) {
+          fixture.connectMirror(builder -> builder.compressValues(true).cacheDirectory(directory.resolve("cache")))) {
         assertThat(mirror.read(view -> view.find(TEXT.selectPrefix("rows/"))).value())
             .extracting(Row::value)
             .isEqualTo(values);

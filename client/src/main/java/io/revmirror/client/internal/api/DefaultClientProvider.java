@@ -48,7 +48,7 @@ public final class DefaultClientProvider implements ClientProvider {
     this(environment, CompressionPolicy.DEFAULT);
   }
 
-  /** Also replaces the policy of mirrors that compress, so that a small data set is compressed. */
+  /** Also replaces the default policy of mirrors, so that a small data set is compressed. */
   public DefaultClientProvider(Environment environment, CompressionPolicy compression) {
     this.environment = environment;
     this.compression = compression;
@@ -65,7 +65,7 @@ public final class DefaultClientProvider implements ClientProvider {
       Scope scope,
       @Nullable Path cacheDirectory,
       @Nullable Endpoint peerEndpoint,
-      boolean compressesValues) {
+      @Nullable Boolean compressesValues) {
     ZstdLibrary.requireLoaded();
     return new DefaultMirror(
         createContextFactory(settings),
@@ -74,7 +74,7 @@ public final class DefaultClientProvider implements ClientProvider {
                 scope,
                 cacheDirectory,
                 peerEndpoint,
-                compressesValues ? compression : CompressionPolicy.NONE)),
+                selectCompression(compressesValues))),
         settings.executor() == null ? BurstExecutor.ofPlatformThreads("revmirror-listener") : null);
   }
 
@@ -126,5 +126,12 @@ public final class DefaultClientProvider implements ClientProvider {
         environment == null
             ? new ClientContext(config, SystemEnvironment.create(settings.tlsConfig()), true)
             : new ClientContext(config, environment, false);
+  }
+
+  private CompressionPolicy selectCompression(@Nullable Boolean compressesValues) {
+    if (compressesValues == null) {
+      return compression;
+    }
+    return compressesValues ? CompressionPolicy.ALWAYS : CompressionPolicy.NONE;
   }
 }
