@@ -17,7 +17,7 @@ public final class MirrorBuilder extends ClientBuilder<MirrorBuilder> {
   private @Nullable Path cacheDirectory;
   private @Nullable Endpoint peerEndpoint;
   private Scope scope = Scope.ALL;
-  private @Nullable Boolean compressesValues;
+  private @Nullable Boolean compressesValues = readCompressionProperty();
 
   MirrorBuilder() {}
 
@@ -70,8 +70,8 @@ public final class MirrorBuilder extends ClientBuilder<MirrorBuilder> {
 
   /**
    * Sets whether the mirror compresses the values in its memory. That typically saves a third to a
-   * half of it, and makes reads a tenth to a third slower. Default: once the keys and values have
-   * 256 MiB.
+   * half of it, and makes reads a tenth to a third slower. Default: the system property {@code
+   * revmirror.compressValues}, or else once the keys and values have 256 MiB.
    */
   public MirrorBuilder compressValues(boolean isEnabled) {
     compressesValues = isEnabled;
@@ -107,5 +107,14 @@ public final class MirrorBuilder extends ClientBuilder<MirrorBuilder> {
   @Override
   MirrorBuilder getThis() {
     return this;
+  }
+
+  private static @Nullable Boolean readCompressionProperty() {
+    String value = System.getProperty("revmirror.compressValues");
+    if (value != null && !value.equals("true") && !value.equals("false")) {
+      throw new IllegalArgumentException(
+          "revmirror.compressValues is '" + value + "', expected true or false");
+    }
+    return value == null ? null : Boolean.valueOf(value);
   }
 }

@@ -146,7 +146,7 @@ class CompressionTest {
   @Test
   void deferredValuesAreBounded() {
     CompressionPolicy policy = new CompressionPolicy(512);
-    long maxBytes = policy.getMaxDeferredBytes(Long.MAX_VALUE);
+    long maxBytes = policy.getMaxDeferredBytes();
     compressed.compressValues(policy, Runnable::run);
     writeAllRows(() -> createJson("owner"));
     long codedBytes = getUsedBytes(compressed);
@@ -155,6 +155,29 @@ class CompressionTest {
 
     assertThat(compressed.getMemoryUsage().allocatedBytes() - codedBytes)
         .isBetween(maxBytes / 4, maxBytes);
+  }
+
+  @Test
+  void sweepKeepsUpWithTheHighestRateAtWhichItRuns() {
+    CompressionPolicy policy = new CompressionPolicy(64 << 10);
+    compressed.compressValues(policy, Runnable::run);
+    long codedBytes = 0;
+
+    for (int round = 0; round < 2; round++) {
+      codedBytes = getUsedBytes(compressed);
+      for (int keyNumber = 0; keyNumber < ROW_COUNT; keyNumber++) {
+        String value = ("a member of the group " + keyNumber % 10).repeat(100);
+        history.commitPut(KeyShape.DECIMAL.createKey(keyNumber), Keys.fromString(value));
+        history.publishTo(compressed);
+        if (keyNumber % 50 == 0) {
+          compressed.reclaimMemory();
+        }
+      }
+    }
+
+    long retainedBytes = policy.getRetainedUncodedBytes(Long.MAX_VALUE);
+    assertThat(compressed.getMemoryUsage().allocatedBytes() - codedBytes)
+        .isBetween(retainedBytes / 2, retainedBytes * 9 / 8);
   }
 
   @Test

@@ -11,8 +11,12 @@ public record CompressionPolicy(int sampleBytes, long minDataBytes) {
   public static final CompressionPolicy NONE = new CompressionPolicy(0);
   public static final CompressionPolicy ALWAYS = new CompressionPolicy(256 << 10);
 
-  /** Decoding slows every read, which the memory of a smaller data set does not justify. */
-  public static final CompressionPolicy DEFAULT = new CompressionPolicy(ALWAYS.sampleBytes, 256 << 20);
+  /**
+   * Decoding slows every read, which the memory of a smaller data set does not justify. See
+   * journal/value-compression.md.
+   */
+  public static final CompressionPolicy DEFAULT =
+      new CompressionPolicy(ALWAYS.sampleBytes, 256 << 20);
 
   /** Creates a policy for data of any size. */
   public CompressionPolicy(int sampleBytes) {
@@ -24,11 +28,13 @@ public record CompressionPolicy(int sampleBytes, long minDataBytes) {
     return updatedBytes > 2L * sampleBytes;
   }
 
-  /** Returns the bound on the values that await coding, at {@code updatedBytes} in a tick. */
-  public long getMaxDeferredBytes(long updatedBytes) {
-    if (updatedBytes <= sampleBytes / 32) {
-      return 0;
-    }
-    return (isUpdateRateHigh(updatedBytes) ? 1024L : 256L) * sampleBytes;
+  /** Returns the bound on the values that await coding. Beyond it, updates are coded at once. */
+  public long getMaxDeferredBytes() {
+    return 1024L * sampleBytes;
+  }
+
+  /** Returns the values that are left uncoded at {@code updatedBytes} in a tick, as hot rows. */
+  public long getRetainedUncodedBytes(long updatedBytes) {
+    return updatedBytes <= sampleBytes / 32 ? 0 : getMaxDeferredBytes() / 4;
   }
 }

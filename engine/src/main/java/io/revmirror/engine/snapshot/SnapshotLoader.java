@@ -51,14 +51,19 @@ public final class SnapshotLoader implements AutoCloseable {
     }
     this.manifest = manifest;
     layout = new ChunkLayout(manifest);
-    long rawBytes = manifest.chunks().stream().filter(chunk -> chunk.space() == Keys.ROW_SPACE).mapToLong(ChunkDescriptor::rawBytes).sum();
+    long rawBytes =
+        manifest.chunks().stream()
+            .filter(chunk -> chunk.space() == Keys.ROW_SPACE)
+            .mapToLong(ChunkDescriptor::rawBytes)
+            .sum();
     boolean hasTables = codedSection != null && !codedSection.tables().isEmpty();
     boolean isCompressed = hasTables || rawBytes >= compression.minDataBytes();
     importer =
         new StateImporter(
             manifest.revision(),
             layout.getFirstRowRank(manifest.getChunkCount()),
-            isCompressed ? compression : CompressionPolicy.NONE, codedSection);
+            isCompressed ? compression : CompressionPolicy.NONE,
+            codedSection);
     importerGuard = new ResourceGuard("snapshot loader", importer::freeMemory);
   }
 

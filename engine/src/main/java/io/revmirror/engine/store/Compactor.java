@@ -30,6 +30,8 @@ final class Compactor {
   /** Each checkpoint frees a copy of the trees, which is not worth a pass. */
   private static final int ROW_BYTES_PER_TOLERATED_BYTE = 8;
 
+  private static final int MAX_LAGGING_STEPS = 16;
+
   private final EngineMemory memory;
   private final VersionRelocator deferredRowRelocator;
   private final Queue<Task> tasks = new ArrayDeque<>();
@@ -82,6 +84,13 @@ final class Compactor {
       deferredRowRelocator.encodeDeferredRows();
     }
     return isDue;
+  }
+
+  /** Codes as many {@link DeferredRows} as the last updates have added, within a bound. */
+  void encodeLaggingRows() {
+    for (int step = 0; step < MAX_LAGGING_STEPS && memory.deferredRows().isSweepLagging(); step++) {
+      deferredRowRelocator.encodeDeferredRows();
+    }
   }
 
   private boolean tryBeginPass() {

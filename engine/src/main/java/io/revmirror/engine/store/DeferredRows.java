@@ -8,13 +8,13 @@ import java.util.Arrays;
 /**
  * The rows whose newest value is compressible but not yet coded. Coding an update more than doubles
  * its cost when the encoder's tables have left the processor's cache. So an update of a coded row
- * is stored as it is, within a bound that grows with the rate of updates, and hot rows stay
- * uncoded. A slow sweep makes room near that bound, and codes all rows once the updates have almost
- * ceased.
+ * is stored as it is, and a sweep codes such rows in groups, after they have been published. The
+ * sweep leaves some, so that hot rows stay uncoded, unless the updates have almost ceased. It
+ * pauses while their rate is high.
  */
 final class DeferredRows {
   private static final int MAX_SCANNED_WORDS = 1024;
-  private static final int SWEEP_HEADROOM_DIVISOR = 16;
+  private static final int MAX_LAG_DIVISOR = 64;
 
   /** A bit for each row id. */
   private long[] words = new long[0];
@@ -38,10 +38,15 @@ final class DeferredRows {
   }
 
   boolean isSweepDue() {
-    long maxBytes = policy.getMaxDeferredBytes(getUpdatedBytes());
-    return rowCount > 0
-        && valueBytes >= maxBytes - maxBytes / SWEEP_HEADROOM_DIVISOR
-        && !policy.isUpdateRateHigh(getUpdatedBytes());
+    return rowCount > 0 && countExcessBytes() >= 0;
+  }
+
+  /** Returns whether the steps of the ticks do not keep up with the updates. */
+  boolean isSweepLagging() {
+    long maxBytes =
+        policy.getRetainedUncodedBytes(Long.MAX_VALUE)
+            + policy.getMaxDeferredBytes() / MAX_LAG_DIVISOR;
+    return valueBytes > maxBytes && isSweepDue();
   }
 
   /** Returns whether the value that replaces {@code previous}, which may be NULL, is deferred. */
@@ -55,7 +60,7 @@ final class DeferredRows {
       return false;
     }
     updatedBytes += valueLength;
-    if (valueBytes + valueLength >= policy.getMaxDeferredBytes(getUpdatedBytes())) {
+    if (valueBytes + valueLength >= policy.getMaxDeferredBytes()) {
       return false;
     }
     int rowId = RowVersion.getRowId(previous);
@@ -95,7 +100,11 @@ final class DeferredRows {
     return count;
   }
 
-  private long getUpdatedBytes() {
-    return Math.max(updatedBytes, previousUpdatedBytes);
+  /** Returns the bytes that the sweep should code, or a negative number. */
+  private long countExcessBytes() {
+    long tickBytes = Math.max(updatedBytes, previousUpdatedBytes);
+    return policy.isUpdateRateHigh(tickBytes)
+        ? -1
+        : valueBytes - policy.getRetainedUncodedBytes(tickBytes);
   }
 }

@@ -251,7 +251,8 @@ public final class OffHeapEngine implements Engine {
     publishedState = state;
     memory.reclaimer().advanceEpoch();
     long retainedBytes = memoryUsage.retainedBytes();
-    if (forceReclamation || memory.reclaimer().isStepDue()) {
+    boolean isSweepLagging = memory.deferredRows().isSweepLagging();
+    if (forceReclamation || isSweepLagging || memory.reclaimer().isStepDue()) {
       long compactionSteps = forceReclamation ? IDLE_COMPACTION_STEPS : countDueCompactionSteps();
       hasPartialWrite = true;
       hasWork |= writer.reclaimGarbage(maxBytes);
@@ -260,6 +261,8 @@ public final class OffHeapEngine implements Engine {
       }
       if (forceReclamation && canRelocate(maxBytes)) {
         hasWork |= compactor.encodeDeferredRows();
+      } else if (isSweepLagging && canRelocate(maxBytes)) {
+        compactor.encodeLaggingRows();
       }
       hasPartialWrite = false;
       long retiredBytes = memory.reclaimer().computeRetiredBytes();

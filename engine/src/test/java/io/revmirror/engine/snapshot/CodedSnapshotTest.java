@@ -155,6 +155,35 @@ class CodedSnapshotTest {
   }
 
   @Test
+  void cacheWithoutTablesIsCompressedOnlyFromTheMinimumSize() throws IOException {
+    try (Engine uncoded = EncodedSnapshot.copyEngine(engine)) {
+      writeFile(uncoded);
+    }
+
+    for (long minDataBytes : List.of(1L << 10, 1L << 20)) {
+      try (Engine loaded = loadFile(new CompressionPolicy(1024, minDataBytes))) {
+        history.getModel().assertMatches(loaded.getWriterView());
+        assertThat(loaded.getMemoryUsage().symbolTableCount() > 0).isEqualTo(minDataBytes == 1024);
+      }
+    }
+  }
+
+  @Test
+  void cacheWithTablesStaysCompressedBelowTheMinimumSize() throws IOException {
+    CompressionPolicy policy = new CompressionPolicy(1024, Long.MAX_VALUE);
+    writeFile();
+
+    try (Engine loaded = loadFile(policy)) {
+      loaded.compressValues(policy, Runnable::run);
+      int tableCount = loaded.getMemoryUsage().symbolTableCount();
+      runSteps(loaded, 50);
+
+      assertThat(loaded.getMemoryUsage().symbolTableCount()).isGreaterThan(tableCount);
+      history.getModel().assertMatches(loaded.getWriterView());
+    }
+  }
+
+  @Test
   void entriesThatLackTheDigestOfTheViewAreNotWritten() {
     StateExporter exporter = new StateExporter(engine.getWriterView());
     exporter.createReleaser().run();
@@ -172,7 +201,11 @@ class CodedSnapshotTest {
   }
 
   private void writeFile() {
-    try (EngineView view = engine.openView()) {
+    writeFile(engine);
+  }
+
+  private void writeFile(Engine source) {
+    try (EngineView view = source.openView()) {
       SnapshotFileWriter.writeView(
               () -> SnapshotFileWriter.createUnlocked(new LocalDisk(), path),
               () -> new SnapshotWriter(view, CHUNK_BYTES, () -> false, true),

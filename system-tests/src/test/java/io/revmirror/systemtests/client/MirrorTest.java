@@ -270,7 +270,8 @@ class MirrorTest {
 
     for (boolean isCached : List.of(false, true)) {
       try (Mirror mirror =
-          fixture.connectMirror(builder -> builder.compressValues(true).cacheDirectory(directory.resolve("cache")))) {
+          fixture.connectMirror(
+              builder -> builder.compressValues(true).cacheDirectory(directory.resolve("cache")))) {
         assertThat(mirror.read(view -> view.find(TEXT.selectPrefix("rows/"))).value())
             .extracting(Row::value)
             .isEqualTo(values);

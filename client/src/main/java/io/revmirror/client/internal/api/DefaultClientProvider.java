@@ -71,10 +71,7 @@ public final class DefaultClientProvider implements ClientProvider {
         createContextFactory(settings),
         new RetainedState(
             new LoadOptions(
-                scope,
-                cacheDirectory,
-                peerEndpoint,
-                selectCompression(compressesValues))),
+                scope, cacheDirectory, peerEndpoint, selectCompression(compressesValues))),
         settings.executor() == null ? BurstExecutor.ofPlatformThreads("revmirror-listener") : null);
   }
 

@@ -167,7 +167,9 @@ final class Application {
     return builder
         .endpoints(endpoints)
         .clientName(process.getHost())
-        .provider(new DefaultClientProvider(process, new CompressionPolicy(256)))
+        .provider(
+            new DefaultClientProvider(
+                process, new CompressionPolicy(256, 2048L * process.getRandom().nextInt(2))))
         .revisionFloor(floor)
         .executor(executor);
   }
