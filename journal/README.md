@@ -92,6 +92,7 @@ the performance targets, which are [under Measurements](#measurements).
 ## Overload and bulk jobs
 
 - [client-window](client-window.md): Transactions wait before their body for a window, whose fixed total the leader divides among its busy clients.
+- [saturated-machines](saturated-machines.md): A burst waits in the kernel's run queues, and hot keys multiply that. Short time slices and less polling did not help.
 - [burst-admission](burst-admission.md): A trace of the collapsing burst. Clients size their windows by latency, and nothing is refused before a call has waited in vain.
 - [lock-order](lock-order.md): In a model, shared retry locks gain at most 3% and a work-conserving order 7%, so neither is built.
 - [background-rate](background-rate.md): One rate paces bulk traffic by the delay that it adds to ordinary commits.

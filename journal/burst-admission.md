@@ -107,7 +107,7 @@ With 8 mirrors, 90,000, 120,000 and 300,000 offered a second gave about 84,000, 
 
 ## What remains
 
-- **The burst's own p99 is over a second.** Its split between the clients' queues and the locks was not recorded on 32 cores, and neither the floor nor the budget was tuned there.
+- **The burst's own p99 is over a second.** [A later trace](saturated-machines.md) has the cause, and one run with a higher floor.
 - **The saturated fleet misses its target.** The load generator takes 17 cores, and a turn 20 to 57 ms, where a hot key needs less than 20. Its warm-up left over 11,000 transactions in the lock queues,
   which drained in 45 s. A full queue of 256 still refuses. [No order of locks helps](lock-order.md).
 - **That run changed its leader four times,** and the one at 10a9ea1c never. A guess: a cheaper leader with short queues is no longer 70% busy, so the slow-leader rule replaces it when it only lacks a processor.

@@ -86,7 +86,7 @@ after 0.5 s runs one round meanwhile. One run each on four contended cores, with
 | With it | 48 | 78 | 137, 145 |
 
 **On a saturated machine the target is missed.** `bench deploy --mirrors 60 --warm-up-seconds 60 --seconds 30` ran once at 3167bd66, on 32 cores whose host withheld 7 s.
-Its control phase already failed 21,502 transactions, with a p50 of 116 ms. The 20 restarts then failed 3,825, and the p99 rose from 38 ms to 9 s within 15 s. A restart took
+Its control phase already failed 21,502 transactions, with a p50 of 116 ms, probably because of [the cache's snapshots](mirror-cache.md#small-copies-of-a-busy-store). The 20 restarts then failed 3,825, and the p99 rose from 38 ms to 9 s within 15 s. A restart took
 14.9 s on average, and downloaded nothing. No read was refused, no answer was wrong and the leader stayed. The run used 30 of the 32 cores on average. It was not repeated
 without the warm-up, so whether that helps or harms there is unknown.
 

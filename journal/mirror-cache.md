@@ -19,6 +19,12 @@ The log's limit trades CPU time for restart time. At 1/16 to 1/8 of the data, a 
 writes a snapshot every 85 to 170 s. At about 16 s of CPU time each, that is 0.1 to 0.2 core, only with a cache directory. The longest log
 holds about a million commits. T7's 4 s after every crash would need a fifth of that, and most of a core.
 
+## Small copies of a busy store
+
+That limit makes the cost of snapshots independent of the data's size. With 1 million rows under 6,000 transactions a second, a mirror wrote one every few seconds, to save a replay of 0.3 s.
+Sixty such mirrors on one machine also share the nodes' disk. `SnapshotSchedule` therefore keeps snapshots 30 to 60 s apart, unless the log reaches 128 to 256 MiB.
+A restart of such a mirror replays about a second more. Nothing changes at 20 million rows.
+
 ## Observations
 
 `bench/src/test/restart/time-restarts` compares two versions. The figures here are single runs of its `RestartTimer` under a profiler, on

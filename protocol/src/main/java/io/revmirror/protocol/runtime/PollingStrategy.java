@@ -10,7 +10,8 @@ import java.util.function.LongSupplier;
 /**
  * Polls before a loop sleeps, but only while its events are frequent. A sleeping loop costs each
  * sender a system call, and on a virtual machine it resumes late and with cold caches. Polling
- * yields the processor to any other runnable thread. See journal/latency-breakdown.md.
+ * yields the processor to other threads of its scheduling group, but not to another container or
+ * session. See journal/latency-breakdown.md.
  */
 final class PollingStrategy implements SelectStrategy {
   private static final long MAX_POLL_NANOS = MICROSECONDS.toNanos(1500);
