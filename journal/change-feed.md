@@ -49,6 +49,12 @@ programs, on a machine whose load average was 30 to 55. The Java consumer had a 
 | Of that, up to the first commit (s) | 1.1, 2.1, 3.2 | 22.3, 32.6, 28.1 |
 
 `watch --json --previous` first took 45 s for that million. It ran without the optimizing compiler, as short commands do, and built a JSON tree for each row.
+With both changed together it took 30 s; `watch --json` went from 24 to 20 s, and the text form from 12 to 5 s. Those are single runs, the later ones at a load average of 50 to 60.
+
+In that later run, with coded values in the engine, the nodes' figures were similar (4.2 to 7.6 s, and 8.4 to 11.8 s with previous rows). From the backup with previous rows it took 54, 70 and 91 s,
+of which 39 to 62 s preceded the first commit. One thread reads the snapshot's chunks and every row of them; reading chunks in parallel, and skipping those outside the prefix, were not tried.
+
+**A stalled consumer.** `watch --json --previous --backup` with 64 MiB of heap was not read while 500,000 rows of 1 KB were written. It then printed every change once, each with the right previous row.
 
 ## Tests
 
