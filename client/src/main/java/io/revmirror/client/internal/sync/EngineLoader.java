@@ -29,7 +29,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +46,9 @@ final class EngineLoader {
 
   /** Long enough for one sync of a snapshot on a slow disk. */
   private static final long CACHE_STALL_TIMEOUT_NANOS = SECONDS.toNanos(30);
+
+  /** For each byte of a sample: about 100 times the training itself, or 3 s by default. */
+  private static final long TRAINING_DELAY_NANOS_PER_BYTE = 12_000;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(EngineLoader.class);
 
@@ -110,9 +115,25 @@ final class EngineLoader {
     return initialLoad;
   }
 
-  /** Keeps compressing the values of a loaded engine, with tables trained on the workers. */
-  void compressValues(Engine engine) {
-    engine.compressValues(compression, workers);
+  /**
+   * Keeps compressing the values of a loaded engine, with tables trained on the workers. A mirror
+   * that is catching up trains at once, since it would store many rows uncoded during a delay.
+   */
+  void compressValues(Engine engine, BooleanSupplier isServing) {
+    long maxDelayNanos = TRAINING_DELAY_NANOS_PER_BYTE * compression.sampleBytes();
+    Executor openWorkers =
+        task -> {
+          if (!context.isClosed() && !context.hasFailed()) {
+            workers.execute(task);
+          }
+        };
+    engine.compressValues(
+        compression,
+        new StaggeredExecutor(
+            openWorkers,
+            context.getLoop(),
+            context.getEnvironment().getRandom(),
+            () -> isServing.getAsBoolean() ? maxDelayNanos : 0));
   }
 
   void cacheBatches(List<ChangeBatch> batches) {

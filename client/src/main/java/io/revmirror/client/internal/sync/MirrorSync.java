@@ -390,7 +390,7 @@ public final class MirrorSync implements Replica.Observer, Subscriber, StreamedO
   }
 
   private void installEngine(Engine engine) {
-    loader.compressValues(engine);
+    loader.compressValues(engine, this::isServing);
     replica.installEngine(engine);
   }
 
