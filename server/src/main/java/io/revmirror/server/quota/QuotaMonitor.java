@@ -107,10 +107,16 @@ public final class QuotaMonitor {
 
   /** Estimates the log size at which the first voter starts a checkpoint for its disk quota. */
   public long estimateOversizedLogBytes() {
-    return reports.values().stream()
-        .mapToLong(report -> storage.getOversizedLogBytes(report.diskQuotaBytes()))
-        .min()
-        .orElse(Long.MAX_VALUE);
+    long minBytes = Long.MAX_VALUE;
+    for (Map.Entry<Integer, QuotaStatus> report : reports.entrySet()) {
+      QuotaDetails details = detailsByNode.get(report.getKey());
+      long quotaBytes =
+          Math.min(
+              report.getValue().diskQuotaBytes(),
+              details == null ? Long.MAX_VALUE : details.availableDiskBytes());
+      minBytes = Math.min(minBytes, storage.getOversizedLogBytes(quotaBytes));
+    }
+    return minBytes;
   }
 
   public void updateRestriction(Membership membership, IntPredicate isPeerConnected) {
