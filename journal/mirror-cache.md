@@ -25,6 +25,9 @@ That limit makes the cost of snapshots independent of the data's size. With 1 mi
 Sixty such mirrors on one machine also share the nodes' disk. `SnapshotSchedule` therefore keeps snapshots 30 to 60 s apart, unless the log reaches 128 to 256 MiB.
 A restart of such a mirror replays about a second more. Nothing changes at 20 million rows.
 
+`bench deploy --mirrors 2 --read-rate 1000 --warm-up-seconds 15 --seconds 60` ran once with each rule on one node, at 591d0463 and 292ef68f. In 58 s of its control phase, each mirror replaced its snapshot
+10 times before and once after, and its `revmirror-load` threads took 126 and 9 ms a second. For 60 mirrors that is 7 cores. The deploy was not repeated on 32 cores.
+
 ## Observations
 
 `bench/src/test/restart/time-restarts` compares two versions. The figures here are single runs of its `RestartTimer` under a profiler, on

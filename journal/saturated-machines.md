@@ -88,3 +88,17 @@ Between the two groups above, mirrors began to store values coded, and their loo
 | Coded at each update | 159 | 251 | 201 |
 | Coded at the load; updates stay uncoded | 123 | 177 | 205 |
 
+At 385e59f0, which defers updates, two mirrors of each kind took 110 and 112 against 101 and 107 uncoded, 159 and 156 against 143 and 138, and as readers 179 and 174 against 142 and 137.
+
+## Other loads, on six cores
+
+292ef68f with five nodes and 2 to 4 mirrors, `--records 100000 --read-rate 1000 --rate 1000`, beside other load. One run each. They show no failure, but their ratios do not stand for a fleet.
+
+| `bench` | Result |
+|---|---|
+| `failover --burst`: three kills and a pause | Nothing failed. The fault's second had 153 to 179 ms, and 569 for the pause. One second after the burst, the p99 was 4 to 6 ms, as before it. The killed node's return then raised it to 40-50 ms. |
+| `heavy --threads 16`, 24 cases | No leader change, and no failure or refused read of another client. Their p99 more than doubled in 18 cases. |
+| `degraded` with delay, stalls and suspension | Nothing failed. Seven of nine p99 ratios were below 1.5. A suspended leader gave 2.3, and a suspended mirror 15 during a stall of the shared disk. |
+| Suspension twice more, with the logs in memory | 1.0 and 1.2 for a mirror; 2.0 and 1.4 for the leader, whose replacement took two terms |
+| `hot --cases saturated,overload`, with the logs in memory | 2.0 attempts. **78% and 55% of 1 / latency, and unrelated p99 2.3 and 11 times.** With a latency of 0.7 ms it offered 13,800 a second to those six cores. |
+| The same on the disk, disturbed by another run | 103% and 60%. Version 0.5.0 had 97% and 97% at a sixth of the first run's load, while it was still compiling, so a regression is neither shown nor excluded. |
