@@ -70,7 +70,7 @@ The mirror had two of them at a raised priority, but shared their caches, so all
 The CPU time is that of wake-ups, not of data. The loop woke 265 times a second, because a node with few subscribers coalesces for only 2 ms, and applying was 14% of its time.
 An idle mirror wakes 30 times a second, for ticks and probes, and 40% of that is the tick. No method stands out: at these rates the code stays in the profiling tier of C1 for minutes, and each wake-up finds cold caches.
 
-In a large fleet the node coalesces for up to 50 ms, and mirrors that share a JVM share its compiled code. With `bench fleet --rate 6000 --mirrors 2 --partial-mirrors 192 --partial-mirrors-per-process 96`
+In a large fleet the node coalesced for longer, and mirrors that share a JVM share its compiled code. With `bench fleet --rate 6000 --mirrors 2 --partial-mirrors 192 --partial-mirrors-per-process 96`
 on one node and 1 million rows, each took 0.0058 core, 6.9 MB and 63 KB/s, and all 812,000 recorded reads were right. The p99 of the full mirrors' transactions was 339 ms on that overloaded machine,
 with no control run. An earlier run with one full mirror reached only 4,000 transactions a second.
 
@@ -85,4 +85,31 @@ with no control run. An earlier run with one full mirror reached only 4,000 tran
 | Cold, from `connect()`, as the second to sixth mirror of a JVM | 0.85 to 1.2 | |
 
 So 1.5 s is **missed** in a new JVM, and met in a warm one. A start loads 3,800 classes, and the compilers take half of its CPU time, which bounds two cores at over 2 s.
-Nothing was tried against that. Neither figure has been measured on a quiet machine.
+
+### After the work on wake-ups and on the start
+
+The same set-up at c1571bf5, which also compresses rows. The node and the load shared two cores and the mirror had two, at a load average of 78 to 95 on 32 cores. No figure is from a quiet machine.
+
+| | Before | Now | Target |
+|---|---|---|---|
+| CPU of the process, cores; in its second minute | 0.045 to 0.054 | 0.021, 0.022; the loop has 0.017 | 0.01: **missed** |
+| Off-heap memory | 107 MB | 58 MB | |
+| Cold start, s, soon after a checkpoint | 2.3 to 3.6 | 2.1, 2.3, 2.4 | 1.5: **missed** |
+| The same, about 650,000 commits later | | 3.0, 3.1, 3.2 | |
+| With an AOT cache of the application | 2.3 to 2.7 | 1.7, 1.7, 1.8 | |
+| From the cache directory | 2.4 to 3.1 | 1.3, 1.5, 1.6 | |
+| With both | 1.7 to 1.9 | 1.0, 1.0, 1.2 | Met |
+
+The two columns were not alternated. The changes to the start were alternated, with 400,000 rows and an index on two cores:
+
+| Variant | Four starts, s |
+|---|---|
+| Before | 2.41, 2.38, 2.45, 2.58 |
+| The [warm-up that links the commit path](library-warm-up.md) begins after 3 s of loading instead of 0.5 s | 1.90, 2.15, 2.16, 2.35 |
+| That, and zstd's functions are linked while the loop connects | 1.74, 2.13, 2.13, 2.01 |
+
+An empty keyspace takes 1.0 s, all of it class loading and linking, and 400,000 rows take 0.8 s more in code that is not compiled yet. Compilers have 45% of the CPU time.
+The replay of the log is the part that follows the store's size. It could overlap the snapshot's load, if the mirror subscribed once it has the manifest; that was not built.
+
+The stream now [coalesces for 50 ms](wide-fleet.md#changes), and the loop wakes about 50 times a second. Each time it takes about 400 µs, ten times as long as in a JVM that 100 mirrors keep warm. Applying rows is a fifth of that,
+ticks a quarter, and the kernel a quarter. So 0.01 core needs half the wake-ups, which leaves only the probes.
