@@ -116,7 +116,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [partial-mirrors](partial-mirrors.md): One wrapper refuses every read outside the keyspaces; a new JVM and wake-ups, not the data, bound its start and CPU use.
 - [mirror-cache](mirror-cache.md): Keep periodic snapshots and a log of batches, so that the cache survives a crash.
 - [client-operations](client-operations.md): Keep both clock reads of a `read`, and request a direct scan's next page early.
-- [wide-fleet](wide-fleet.md): Stalls and barriers no longer multiply work, but 1,000 mirrors saturate 32 cores and miss T14; delay probes and moves then add load.
+- [wide-fleet](wide-fleet.md): A partial mirror's cost is its wake-ups, and probes and moves need budgets; 1,000 mirrors met T14 on 32 cores in one phase, after 80 s of load.
 - [fleet-reads](fleet-reads.md): Copy only the value and descend once for short lookups; memory latency allows little more.
 - [read-path](read-path.md): Overlap the cache misses of several keys with `getAll` and `prefetch`, and allocate less.
 - [record-decoder](record-decoder.md): Decode common records with our own decoder, which leaves everything doubtful to Jackson.

@@ -64,7 +64,7 @@ The simulation has no TLS handshake and no congestion window.
 
 ## Two more regions (T16)
 
-`drivers/measure-regions INSTALLATION 16000 replicas 10 --mirrors 12 --records 200000 --read-rate 15000`, one run on 32 idle cores at 6,000 txn/s. Each region has ten mirrors behind a proxy that delays
+`drivers/measure-regions INSTALLATION 16000 paused 10 --mirrors 12 --records 200000 --read-rate 15000`, one run on 32 idle cores at 6,000 txn/s. Each region has ten mirrors behind a proxy that delays
 bytes and adds the round trips of TCP and TLS to each connection. It has no congestion window, loss or compression. Both replicas were paused after 10 s.
 
 | Region | Received, MB/s: with its replica | After the pause | Greatest staleness, ms: with its replica | After the pause | Refused reads |
@@ -72,6 +72,14 @@ bytes and adds the round trips of TCP and TLS to each connection. It has no cong
 | 70 ms | 2.34 | 22.6 | 181 | 949 | 0 |
 | 150 ms | 2.34 | 23.0 | 267 | 1,473 | 0 |
 
-The p99 at home was 6.8 ms. The run without regions is missing, so the limit of 1.1 times is unchecked, and so is T3 ([see also](wide-fleet.md#t14-on-32-cores)).
+The p99 at home was 6.8 ms. One later pair at c1571bf5, with 34 s of warm-up and 16 s measured, compared `none` with `replicas`, which pauses nothing:
+
+| At home | p50, ms | p99, ms | p99 of the bare echo, ms | Bound, ms |
+|---|---|---|---|---|
+| No region | 2.2 | 6.3 | 0.7 | 1.3 |
+| Two regions | 2.1 | 9.2 | 1.5 | 2.6 |
+
+That is 1.46 times, against a limit of 1.1, so it is **missed** in this pair. The echo doubled too: the regions run on the same machine, and its host had withheld ten cores minutes before. The pair
+cannot tell the replicas' cost from that. T3 is unchecked ([see also](wide-fleet.md#t14-on-32-cores)).
 
 The stream crosses once. A fallback over 150 ms leaves 0.5 s of the staleness bound, so a region that is over 200 ms away needs two replicas.

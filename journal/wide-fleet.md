@@ -97,4 +97,11 @@ Sharing the watchdog thread saves nothing in a process with one mirror.
 | | About 80-95 | 3.0 | 10.0 | 0 | 5.2 |
 | The same, `failover`; the p99 of each second before the kill was 9-22 ms | 40-55 | 11.3 | 2,777; 4 failed | 1 | 8.1 |
 
-The host withheld 102 s over these three runs. No read was refused. The other three changes came from the last row, in which a partial mirror took half as much again.
+The host withheld 102 s over these three runs. No read was refused. The three other changes were prompted by the last row, in which a partial mirror took half as much again.
+
+So T14 is met in one phase, after 80 s of load, and missed in the others. The machine had about four idle cores after 40 s. In the slow phases the slowest transactions waited for the retry locks of hot keys.
+
+With all changes, at c1571bf5, the host withheld 10 of the 32 cores, so that run compares nothing. All three phases failed over 1% of their transactions, and the first refused 34,369 reads and changed its leader twice. No answer was wrong.
+The loop of a partial mirror woke 46 times a second in that overload. The leader's loss was not repeated.
+
+What remains: a partial mirror takes 5.2 millicores against a bound of 1.5. The difference is the misses of cold code in Netty, the ticks and the engine, of which no method has a large share.
