@@ -101,4 +101,5 @@ At 385e59f0, which defers updates, two mirrors of each kind took 110 and 112 aga
 | `degraded` with delay, stalls and suspension | Nothing failed. Seven of nine p99 ratios were below 1.5. A suspended leader gave 2.3, and a suspended mirror 15 during a stall of the shared disk. |
 | Suspension twice more, with the logs in memory | 1.0 and 1.2 for a mirror; 2.0 and 1.4 for the leader, whose replacement took two terms |
 | `hot --cases saturated,overload`, with the logs in memory | 2.0 attempts. **78% and 55% of 1 / latency, and unrelated p99 2.3 and 11 times.** With a latency of 0.7 ms it offered 13,800 a second to those six cores. |
-| The same on the disk, disturbed by another run | 103% and 60%. Version 0.5.0 had 97% and 97% at a sixth of the first run's load, while it was still compiling, so a regression is neither shown nor excluded. |
+| The same on the disk, disturbed by another run | 103% and 60% |
+| Older versions, with the logs in memory | 0.5.0: 97% and 97%, then 82% and 66%. 591d0463: 97% and 66%. Their controls had 5 to 9 times the latency, so a regression is neither shown nor excluded. |
