@@ -74,6 +74,25 @@ The phases of one further run, all with 120,000 offered:
 
 So two threads bind at almost the same rate, and relieving only one gains little. Compression took 28% of a mirror's loop, or 1.3 µs for each row.
 
+### After mirrors deferred their compression
+
+At 2d2bacf2, one run each on another VM, with the cache first. No answer was wrong. The busiest mirror loop took at most 69%, so the leader's core loop binds alone.
+
+| Offered | With the AOT cache: committed, p99 in ms | Without |
+|---|---|---|
+| 60,000, from a cold start | 66,406 while it drained the warm-up's backlog, 1,416 | 60,055, 8.9 |
+| 80,000 | 79,881, 87 | |
+| 90,000 | 85,283, 761 | 90,086, 65 |
+| 120,000 | 88,552, failures | 99,764, failures |
+| 240,000 | 97,857, failures | |
+| Cores that the host withheld | 0.1 to 0.4 | Below 0.05 |
+
+So the capacity is at best between 60,000 and 80,000, and overload leaves more goodput than that. In the phases at 80,000 and 90,000 that kept up, the median was below 4 ms.
+Their slowest 1% waited mostly for their clients' windows. The likely trigger is the leader's collector, with several pauses a second of 4 to 6 ms at the median and 8 to 13 at the 90th percentile.
+
+**The AOT cache probably costs about a tenth of the peak,** and not 3 to 4%: 85,091 against 96,607, and 88,552 against 99,764. Both times the run with the cache came first on its VM and lost more to the host,
+so that is not settled. The cache stays, because of [a node's first term](aot-cache.md). Neither `-XX:-AOTReplayTraining` nor a larger young generation was timed alone on 32 cores.
+
 ## The pipeline on its own thread
 
 The decisions and the rest of the core loop are two thirds and one third of its work. With a thread for each, they were 84% and 32% busy at 94,000 a second.
