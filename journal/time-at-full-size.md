@@ -88,7 +88,7 @@ fleet --mirrors 300 --read-rate 15000 --rate 6000 --warm-up-seconds 150 --second
 | 6,000 txn/s | p50 12 ms, p99 203 | p99 78 ms | | Not recorded | |
 | 25,000 txn/s | 23,400 committed, p50 34 ms; over 1% failed, 257 reads refused | p99 606 ms | | Not recorded | Three mirror machines had under one idle core, and lost 4 each. |
 | 50,000 txn/s | 41,100 committed, p50 906 ms; over 1% failed, 469 reads refused | p99 97 ms | | Not recorded | |
-| Burst to 24,000 txn/s, leader killed, 1 million rows | 151 failed; commits stopped for at most 30 ms | Not computed | p99 by second: 130 to 280, then 2,000 to 6,300 until the end, 12 s after the burst | Network and wake-ups 12.6 of 24 ms | Of 3,651 ms: retry lock 3,016, window 565 |
+| Burst to 24,000 txn/s, leader killed, 1 million rows | 151 failed; a node led 58 ms after the kill | Not computed | p99 by second: 130 to 280, then 2,000 to 6,300 until the end, 12 s after the burst | Network and wake-ups 12.6 of 24 ms | Of 3,651 ms: retry lock 3,016, window 565 |
 | 300 mirrors (T3), 1 million rows | p50 32 ms; 10,386 failed, 28 reads refused | 14 and 322 ms | | Network and wake-ups 14 of 25 ms. Mirror loops waited twice as long as they ran. | Of 7,350 ms, retry lock 7,273 |
 
 We stopped the three `fleet` phases' final comparison of the store with the model after four minutes, which lost their traces, so they have no verdict on wrong answers. The burst and T3 had none.
