@@ -85,7 +85,11 @@ class MonitoringServerTest {
     StoreNode newNode = cluster.startNode(2);
     try (MonitoringServer newServer = startServer(newNode)) {
       assertThat(getPath(newServer, "/healthz")).startsWith("HTTP/1.1 200");
-      newNode.getService().join();
+      // The routes have their own copy of the service's future, which may complete after the
+      // test's.
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> !getPath(newServer, "/readyz").endsWith("starting\n"));
       assertThat(getPath(newServer, "/readyz"))
           .startsWith("HTTP/1.1 503")
           .contains("revmirror member add");
