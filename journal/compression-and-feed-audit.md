@@ -36,12 +36,13 @@ The runs shared 18 cores with other work, at load averages of 40 to 180, so the 
 
 | Code | Compression | Faults | Commits | Recorded reads | Leases | Bulk jobs | Violations |
 |---|---|---|---|---|---|---|---|
-| 642abd23 | On | 25 | 631,479 | 212,190 | | | 0, and the outage below |
+| 642abd23 | On | 22 | 631,479 | 212,190 | | | 0, and the outage below |
 | With leases, and the fix | On | 29 | 383,064 | 277,568 | 4,421 | 75 | 0 |
 | 12d79d82 | On; a mirror had 53 tables, so some were evicted | 24 | 212,788 | 172,799 | over 3,676 | over 61 | 0 |
 | 49034a82 | Small samples | 21 | 246,727 | 180,301 | 3,909 | 57 | 0 |
 | 2d2bacf2 | Probably never began: too little data | 18 | 43,944 | 95,311 | 3,160 | 37 | 0 |
 | 2d2bacf2 | On | 15 | 86,566 | 84,657 | 2,619 | 41 | 0 |
+| 2d2bacf2 | Small samples, from 8 MiB of data | 19 | 454,996 | 227,659 | 3,534 | 59 | 0 |
 
 In the third run, a mirror of 0.5.0 read and committed beside the leases, and the current library then started from its cache directory. Both recorded only right rows.
 
