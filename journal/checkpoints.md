@@ -81,7 +81,7 @@ A checkpoint every eighth of the data rewrites a growing store about ten times. 
 transactions a second the nodes wrote without a pause. That also made their checkpoints differ: a slow node skipped requests, or finished the last one 22 s after the
 others, because it first had to complete an obsolete one. Meanwhile it could serve no download.
 
-Two costs pull against each other. By [`CheckpointCost`](../bench/src/test/java/io/revmirror/bench/drivers/CheckpointCost.java) on 3 million fleet rows, four runs on a busy machine:
+Two costs pull against each other. By `CheckpointCost` on 3 million fleet rows, four runs on a busy machine:
 
 | Part | ns a row |
 |---|---|
