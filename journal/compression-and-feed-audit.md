@@ -31,7 +31,7 @@ The checks of leases and bulk jobs were not shown to fail.
 
 ## Runs
 
-The runs shared 18 cores with other work, at load averages of 40 to 180, so the rates say nothing about capacity. Each lasted 150 to 240 s.
+The runs shared 18 cores with other work, at load averages of 40 to 180, so the rates say nothing about capacity. Each lasted 90 to 240 s.
 "Small samples" replaces `CompressionPolicy` on the class path by one with a sixteenth of the sample size, which makes training and deferral that much more frequent.
 
 | Code | Compression | Faults | Commits | Recorded reads | Leases | Bulk jobs | Violations |
@@ -43,8 +43,11 @@ The runs shared 18 cores with other work, at load averages of 40 to 180, so the 
 | 2d2bacf2 | Probably never began: too little data | 18 | 43,944 | 95,311 | 3,160 | 37 | 0 |
 | 2d2bacf2 | On | 15 | 86,566 | 84,657 | 2,619 | 41 | 0 |
 | 2d2bacf2 | Small samples, from 8 MiB of data | 19 | 454,996 | 227,659 | 3,534 | 59 | 0 |
+| 2d2bacf2 | Small samples; on, off or from 8 MiB at each start. Only mirrors were killed. | 19 | 71,856 | 46,153 | 1,796 | 25 | 0 |
 
 In the third run, a mirror of 0.5.0 read and committed beside the leases, and the current library then started from its cache directory. Both recorded only right rows.
+The checker reported the two starts of 0.5.0, whose listener got no first `onReload`. A second start of the current library did not catch up within 45 s, at a load average of 120.
+The column of bulk jobs counts those that ended with `GUARD_FAILED`.
 
 ## The find
 
@@ -72,4 +75,4 @@ These ran once, from the command line. All behaved as documented.
 - Compression that begins at the real threshold of 256 MiB, and the bound of 256 MiB on deferred values.
 - A leader's crash between the commits that end one large lease, and the limit on the memory of leases.
 - A feed on a mirror or across the renumbered tail of a recovery, and a kill of `watch`. The killed feeds used the Java API.
-- A damaged symbol table with a matching hash. Damage to a cache was one random byte, in about ten restarts.
+- A damaged symbol table with a matching hash. Damage to a cache was one random byte, in 24 restarts, some of which had no snapshot yet.
