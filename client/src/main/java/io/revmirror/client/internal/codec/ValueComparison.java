@@ -16,6 +16,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Properties;
 import java.util.SequencedCollection;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -63,6 +64,10 @@ final class ValueComparison {
       new Difference(
           "",
           "would read back in another order; declare it as LinkedHashSet, or put a set without an order, such as Set.copyOf");
+
+  private static final Difference LOST_DEFAULTS =
+      new Difference(
+          "", "would read back without its default properties; copy them into it before the put");
 
   private record IdentityPair(Object expected, Object actual) {
     @Override
@@ -278,6 +283,10 @@ final class ValueComparison {
       throws IOException {
     if (!hasSameComparator(expected.keySet(), actual.keySet())) {
       return OTHER_COMPARATOR;
+    }
+    if (expected instanceof Properties properties
+        && !properties.keySet().containsAll(properties.stringPropertyNames())) {
+      return LOST_DEFAULTS;
     }
     Difference difference = compareUnordered(expected.entrySet(), actual.entrySet());
     return difference != null ? difference : compareCollectionFields(expected, actual);

@@ -17,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Properties;
 import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
@@ -51,6 +52,8 @@ class CollectionOrderTest {
   }
 
   record UnorderedRules(HashMap<String, String> rules) {}
+
+  record Settings(Properties values) {}
 
   record DenyList(Set<String> users) {}
 
@@ -248,6 +251,19 @@ class CollectionOrderTest {
       assertThatThrownBy(() -> encodeValue(value), "put of %s", value)
           .hasMessageContaining("without its comparator");
     }
+  }
+
+  @Test
+  void refusesPropertiesThatWouldLoseTheirDefaults() throws IOException {
+    Properties defaults = new Properties();
+    defaults.setProperty("denied", "all");
+    Settings settings = new Settings(new Properties(defaults));
+
+    assertThatThrownBy(() -> encodeValue(settings))
+        .hasMessageContaining("/values would read back without its default properties");
+
+    settings.values().setProperty("denied", "eve");
+    assertThat(encodeValue(settings)).asString().contains("eve");
   }
 
   @Test
