@@ -108,11 +108,14 @@ final class Simulation {
     waitUntil(
         "every member is ready",
         () -> cluster.getMembers().stream().allMatch(SimulatedNode::isReady));
+    waitUntil("every lease has ended", workload::haveAllLeasesEnded);
     workload.startKeyspaceCreation();
     waitUntil("every keyspace exists", workload::isIdle);
     workload.startFinalReads();
     operator.verifyReplicas();
     waitUntil("every replica has been read", () -> workload.isIdle() && operator.isIdle());
+    workload.startFinalFeedPolls();
+    waitUntil("every feed consumer is current", workload::isIdle);
     scheduler.runFor(IDLE_DURATION_NANOS);
     workload.startServingChecks();
     waitUntil("every mirror has served a read", workload::isIdle);

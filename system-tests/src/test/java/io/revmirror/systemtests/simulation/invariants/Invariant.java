@@ -29,7 +29,9 @@ public abstract class Invariant {
             new P13Scope(),
             new P14Schema(),
             new P15Expiry(),
-            new CompleteNotifications())
+            new P16Lease(),
+            new CompleteNotifications(),
+            new CompleteFeeds())
         .forEach(invariant -> invariant.checkHistory(history, model));
   }
 

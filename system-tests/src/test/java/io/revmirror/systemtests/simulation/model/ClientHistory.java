@@ -62,6 +62,8 @@ public final class ClientHistory {
   public final List<List<Notification>> notificationsByListener = new ArrayList<>();
   public final List<ScopedQuery> scopedQueries = new ArrayList<>();
   public final List<ScopedListener> scopedListeners = new ArrayList<>();
+  public final List<FeedHistory> feeds = new ArrayList<>();
+  public final List<LeaseHistory> leases = new ArrayList<>();
 
   public final List<Event.SchemaObservation> schemaObservations = new ArrayList<>();
   public final List<Event.ExpiryObservation> expiryObservations = new ArrayList<>();

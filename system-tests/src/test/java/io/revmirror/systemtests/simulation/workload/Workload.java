@@ -46,8 +46,11 @@ public final class Workload {
   private final WriteOperations writes;
   private final ForkWorkload fork;
   private final Keyspaces keyspaces;
+  private final LeaseWorkload leases;
+  private final boolean usesLeases;
   private final ExpiringRows expiringRows;
   private final Map<Machine, Application> applications = new LinkedHashMap<>();
+  private final Map<Machine, FeedConsumer> feedConsumers = new LinkedHashMap<>();
   private final long meanGapNanos;
   private boolean stopped;
 
@@ -65,13 +68,19 @@ public final class Workload {
     writes = new WriteOperations(scheduler, history, generator);
     fork = new ForkWorkload(history);
     keyspaces = new Keyspaces(scheduler);
+    leases = new LeaseWorkload(scheduler, history, () -> stopped);
+    usesLeases = scheduler.drawBoolean(0.4);
     meanGapNanos = scheduler.drawNanos(15, 80);
   }
 
   /** Starts two to four applications, which create the indexes and run random operations. */
   public void startApplications(SimulatedNetwork network) {
     for (int number = scheduler.getRandom().nextInt(2, 5); number > 0; number--) {
-      startApplication(new Machine("app" + number, scheduler, network));
+      Machine machine = new Machine("app" + number, scheduler, network);
+      if (scheduler.drawBoolean(0.5)) {
+        feedConsumers.put(machine, new FeedConsumer(scheduler, history, keyspaces));
+      }
+      startApplication(machine);
     }
     for (ItemIndex index : ItemIndex.values()) {
       Application application = drawApplication();
@@ -101,6 +110,25 @@ public final class Workload {
       applications.put(
           machine,
           new Application(machine.startProcess(), endpoints.get(), keyspaces.drawScope(), history));
+      if (feedConsumers.containsKey(machine)) {
+        startFeedConsumer(applications.get(machine), feedConsumers.get(machine));
+      }
+    }
+  }
+
+  /** Runs {@code consumer}, and restarts it after a random delay whenever it ends or fails. */
+  private void startFeedConsumer(Application application, FeedConsumer consumer) {
+    if (!stopped && application.isRunning()) {
+      application.startOperation(
+          () -> {
+            try {
+              consumer.consumeUntilRestart(application, () -> stopped);
+            } finally {
+              scheduler.schedule(
+                  scheduler.drawNanos(1, scheduler.drawBoolean(0.2) ? 5000 : 200),
+                  () -> startFeedConsumer(application, consumer));
+            }
+          });
     }
   }
 
@@ -117,9 +145,19 @@ public final class Workload {
     }
   }
 
-  /** Starts occasional writes from inside the store process that offers {@code service}. */
+  /**
+   * Starts occasional writes and lease requests from inside the store process that offers {@code
+   * service}.
+   */
   public void startAdapter(SimulatedProcess process, StoreService service) {
     scheduleAdapterWrite(process.createEventLoop("adapter"), new ProtocolAdapter(service, history));
+    if (usesLeases) {
+      leases.scheduleRequests(process.createEventLoop("leases"), service);
+    }
+  }
+
+  public boolean haveAllLeasesEnded() {
+    return history.leases.stream().allMatch(lease -> lease.endNanos != null);
   }
 
   public void stopOperations() {
@@ -145,6 +183,11 @@ public final class Workload {
     List<ItemQuery> queries = new ArrayList<>(generator.drawQueries(3));
     queries.add(new ItemQuery.Scan("", false, Integer.MAX_VALUE));
     startOnEveryClient((application, client) -> reads.readFresh(application, client, queries));
+  }
+
+  /** Makes every feed consumer resume and reach the current revision. */
+  public void startFinalFeedPolls() {
+    feedConsumers.keySet().forEach(this::startFinalFeedPollsOn);
   }
 
   /** Resolves the unknown outcomes and reads the markers. This must be the last read of a run. */
@@ -333,27 +376,50 @@ public final class Workload {
   private void startFinalCommitsOn(Machine machine) {
     Application application = applications.get(machine);
     for (Client client : application.getClients()) {
-      startWithRetries(
-          application,
-          () -> {
-            try {
-              writes.runTransaction(application, client);
-            } catch (RevmirrorException e) {
-              if (application.needsNewEndpoints(e, endpoints.get())) {
-                scheduler.schedule(0, () -> restartWithCurrentEndpoints(machine, application));
-              }
-              throw e;
-            }
-          });
+      startWithEndpointUpdate(
+          machine,
+          () -> writes.runTransaction(application, client),
+          () -> startFinalCommitsOn(machine));
     }
   }
 
-  private void restartWithCurrentEndpoints(Machine machine, Application application) {
+  private void startFinalFeedPollsOn(Machine machine) {
+    Application application = applications.get(machine);
+    // A feed selects its cluster anew, from the endpoints with which its client was built.
+    startWithEndpointUpdate(
+        machine,
+        () -> feedConsumers.get(machine).consumeToCurrentRevision(application),
+        () -> {
+          startFinalCommitsOn(machine);
+          startFinalFeedPollsOn(machine);
+        });
+  }
+
+  /** Retries {@code operation}. If it needs new endpoints, restarts the application instead. */
+  private void startWithEndpointUpdate(Machine machine, Runnable operation, Runnable onRestarted) {
+    Application application = applications.get(machine);
+    startWithRetries(
+        application,
+        () -> {
+          try {
+            operation.run();
+          } catch (RevmirrorException e) {
+            if (application.needsNewEndpoints(e, endpoints.get())) {
+              scheduler.schedule(
+                  0, () -> restartWithCurrentEndpoints(machine, application, onRestarted));
+            }
+            throw e;
+          }
+        });
+  }
+
+  private void restartWithCurrentEndpoints(
+      Machine machine, Application application, Runnable onRestarted) {
     if (application.isRunning()) {
       SimulationLog.recordEvent("restart with current endpoints", machine.getHost());
       machine.killProcess();
       startApplication(machine);
-      startFinalCommitsOn(machine);
+      onRestarted.run();
     }
   }
 
