@@ -390,13 +390,23 @@ final class ClientConnection {
     }
   }
 
+  /** Returns why this node could not confirm a stream of {@code scope}, or null. */
+  private @Nullable Failure findScopeRefusal(Scope scope) {
+    try {
+      return createProbeReply(captureClosedView(), scope) instanceof Failure failure
+          ? failure
+          : null;
+    } catch (ViewExpiredException e) {
+      // A stopping node closes its engine while the client loops still run their queued tasks.
+      return new Failure(ErrorCode.NOT_READY, "node " + store.getNodeId() + ": " + e.getMessage());
+    }
+  }
+
   private void startStream(long requestId, Subscribe subscribe) {
     closeSubscription();
     Failure refusal = findHistoryRefusal();
-    if (refusal == null
-        && !subscribe.scope().isAll()
-        && createProbeReply(captureClosedView(), subscribe.scope()) instanceof Failure failure) {
-      refusal = failure; // This node could not confirm what it streams.
+    if (refusal == null && !subscribe.scope().isAll()) {
+      refusal = findScopeRefusal(subscribe.scope());
     }
     if (refusal == null) {
       subscription = store.getFeed().subscribe(connection, requestId, subscribe, rowGate::isOpen);
