@@ -41,7 +41,10 @@ class StoppingNodeTest {
               // The requests queue up during the pause, and the node stops when it ends.
               node.pauseFor(MILLISECONDS.toNanos(100));
               fleet.scheduler.schedule(
-                  MILLISECONDS.toNanos(90), () -> { var _ = fleet.getNode(1).closeAsync(); });
+                  MILLISECONDS.toNanos(90),
+                  () -> {
+                    var _ = fleet.getNode(1).closeAsync();
+                  });
             }
             return message;
           });

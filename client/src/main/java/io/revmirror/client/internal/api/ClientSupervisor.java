@@ -88,7 +88,8 @@ final class ClientSupervisor {
   /** A feed has a context of its own, so a consumer that catches up delays no commit or read. */
   ChangeFeed openFeed(FeedOptions options, Scope defaultScope) {
     if (!isClosed) {
-      FeedReader reader = new FeedReader(contextFactory, options, defaultScope);
+      FeedReader reader =
+          new FeedReader(contextFactory, options, defaultScope, components.cluster());
       ChangeFeed feed =
           new DefaultChangeFeed(reader, options.includesPreviousRows(), feeds::remove);
       feeds.add(feed);

@@ -77,7 +77,7 @@ public final class ClusterConnections {
   private final List<BiConsumer<RpcConnection, Message>> pushHandlers = new ArrayList<>();
 
   /** The configured links and then the discovered ones. It is replaced, so loops may change it. */
-  private List<NodeLink> allLinks;
+  private volatile List<NodeLink> allLinks;
 
   private List<NodeLink> connectedLinks = List.of();
 
@@ -126,6 +126,20 @@ public final class ClusterConnections {
     acceptedLeaderId = previous.acceptedLeaderId;
     discoveryDeadlineNanos = context.getNanoTime() + DISCOVERY_TIMEOUT_NANOS;
     previous.discoveredLinks.keySet().forEach(this::addDiscoveredLink);
+  }
+
+  /**
+   * Takes the cluster id and the discovered members of {@code parent}, if it has selected a
+   * cluster. Its loop may be running, but not the loop of this instance.
+   */
+  public void inheritBinding(ClusterConnections parent) {
+    UUID parentClusterId = parent.clusterId;
+    if (parentClusterId != null) {
+      bindCluster(parentClusterId);
+      parent.allLinks.stream()
+          .skip(parent.configuredLinks.size())
+          .forEach(link -> addDiscoveredLink(link.getEndpoint()));
+    }
   }
 
   /** Calls {@code handler} after any change of connections, leader or cluster id. */

@@ -9,6 +9,7 @@ import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.Futures;
+import io.revmirror.client.internal.cluster.ClusterConnections;
 import io.revmirror.client.internal.support.Services;
 import io.revmirror.client.internal.sync.ChangeStream;
 import io.revmirror.client.internal.sync.StreamPosition;
@@ -53,16 +54,29 @@ public final class FeedReader implements AutoCloseable {
   private volatile FeedPosition position;
   private volatile long confirmedNanos;
 
-  /** Connects, and waits until the start is verified. It owns the context that it creates. */
+  /** Creates a feed that selects its cluster from the configured endpoints. */
   public FeedReader(
       Supplier<ClientContext> contextFactory, FeedOptions options, Scope defaultScope) {
+    this(contextFactory, options, defaultScope, /* parent= */ null);
+  }
+
+  /**
+   * Connects, and waits until the start is verified. It owns the context that it creates.
+   *
+   * @param parent see {@link ClusterConnections#inheritBinding}
+   */
+  public FeedReader(
+      Supplier<ClientContext> contextFactory,
+      FeedOptions options,
+      Scope defaultScope,
+      @Nullable ClusterConnections parent) {
     this.options = options;
     filter = FeedFilter.fromOptions(options, defaultScope);
     backupProvider = options.getBackupDirectory().map(FeedReader::loadBackupProvider).orElse(null);
     context = contextFactory.get();
     confirmedNanos = context.getNanoTime();
     progressRevision.set(options.getStartRevision().orElse(0));
-    stream = new ChangeStream(context, filter.scope(), progressRevision::get);
+    stream = new ChangeStream(context, filter.scope(), progressRevision::get, parent);
     try {
       if (options.includesPreviousRows()) {
         stream.holdRowHistory();

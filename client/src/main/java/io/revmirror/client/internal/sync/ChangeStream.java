@@ -77,7 +77,8 @@ public final class ChangeStream implements AutoCloseable {
         createContext(environment, configuredSelector, savedPosition, name),
         Scope.ALL,
         savedPosition == null ? 0 : savedPosition.revision(),
-        progressSupplier);
+        progressSupplier,
+        /* parent= */ null);
   }
 
   /** Creates a stream without a saved position, which {@code status} shows as a watch. */
@@ -89,21 +90,30 @@ public final class ChangeStream implements AutoCloseable {
    * Starts {@code context}, which this stream owns from now on.
    *
    * @param scope the keys whose changes the batches have
+   * @param parent the connections of the client whose cluster this stream follows, if there is one
    */
-  public ChangeStream(ClientContext context, Scope scope, LongSupplier progressSupplier) {
-    this(context, scope, 0, progressSupplier);
+  public ChangeStream(
+      ClientContext context,
+      Scope scope,
+      LongSupplier progressSupplier,
+      @Nullable ClusterConnections parent) {
+    this(context, scope, 0, progressSupplier, parent);
   }
 
   private ChangeStream(
       ClientContext context,
       Scope scope,
       long savedRevision,
-      @Nullable LongSupplier progressSupplier) {
+      @Nullable LongSupplier progressSupplier,
+      @Nullable ClusterConnections parent) {
     this.context = context;
     this.savedRevision = savedRevision;
     selector = context.getConfig().selector();
     listenerPool = context.getEnvironment().createWorkerPool("revmirror-stream", 1);
     cluster = new ClusterConnections(context);
+    if (parent != null) {
+      cluster.inheritBinding(parent);
+    }
     reads = new QuorumReads(cluster, context.getEnvironment().getRandom().nextLong());
     subscriber = new FeedSubscriber(context, cluster, scope, progressSupplier);
     cluster.addChangeHandler(this::onClusterChanged);

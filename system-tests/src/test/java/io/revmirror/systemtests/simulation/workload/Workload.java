@@ -187,7 +187,11 @@ public final class Workload {
 
   /** Makes every feed consumer resume and reach the current revision. */
   public void startFinalFeedPolls() {
-    feedConsumers.keySet().forEach(this::startFinalFeedPollsOn);
+    feedConsumers.forEach(
+        (machine, consumer) -> {
+          Application application = applications.get(machine);
+          startWithRetries(application, () -> consumer.consumeToCurrentRevision(application));
+        });
   }
 
   /** Resolves the unknown outcomes and reads the markers. This must be the last read of a run. */
@@ -376,50 +380,27 @@ public final class Workload {
   private void startFinalCommitsOn(Machine machine) {
     Application application = applications.get(machine);
     for (Client client : application.getClients()) {
-      startWithEndpointUpdate(
-          machine,
-          () -> writes.runTransaction(application, client),
-          () -> startFinalCommitsOn(machine));
+      startWithRetries(
+          application,
+          () -> {
+            try {
+              writes.runTransaction(application, client);
+            } catch (RevmirrorException e) {
+              if (application.needsNewEndpoints(e, endpoints.get())) {
+                scheduler.schedule(0, () -> restartWithCurrentEndpoints(machine, application));
+              }
+              throw e;
+            }
+          });
     }
   }
 
-  private void startFinalFeedPollsOn(Machine machine) {
-    Application application = applications.get(machine);
-    // A feed selects its cluster anew, from the endpoints with which its client was built.
-    startWithEndpointUpdate(
-        machine,
-        () -> feedConsumers.get(machine).consumeToCurrentRevision(application),
-        () -> {
-          startFinalCommitsOn(machine);
-          startFinalFeedPollsOn(machine);
-        });
-  }
-
-  /** Retries {@code operation}. If it needs new endpoints, restarts the application instead. */
-  private void startWithEndpointUpdate(Machine machine, Runnable operation, Runnable onRestarted) {
-    Application application = applications.get(machine);
-    startWithRetries(
-        application,
-        () -> {
-          try {
-            operation.run();
-          } catch (RevmirrorException e) {
-            if (application.needsNewEndpoints(e, endpoints.get())) {
-              scheduler.schedule(
-                  0, () -> restartWithCurrentEndpoints(machine, application, onRestarted));
-            }
-            throw e;
-          }
-        });
-  }
-
-  private void restartWithCurrentEndpoints(
-      Machine machine, Application application, Runnable onRestarted) {
+  private void restartWithCurrentEndpoints(Machine machine, Application application) {
     if (application.isRunning()) {
       SimulationLog.recordEvent("restart with current endpoints", machine.getHost());
       machine.killProcess();
       startApplication(machine);
-      onRestarted.run();
+      startFinalCommitsOn(machine);
     }
   }
 
