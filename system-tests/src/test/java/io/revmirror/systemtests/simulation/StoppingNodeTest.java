@@ -51,7 +51,11 @@ class StoppingNodeTest {
 
       FeedOptions options = FeedOptions.DEFAULT.withKeyspaces("scoped/");
       for (int count = 0; count < FEED_COUNT; count++) {
-        ApplicationThread.start(application, () -> member.mirror().subscribe(options).close());
+        ApplicationThread.start(
+            application,
+            () -> {
+              var _ = member.mirror().subscribe(options);
+            });
       }
       fleet.scheduler.runForMillis(500);
 
