@@ -41,3 +41,8 @@ Five nodes with TLS, a `StoreClient` and a mirror, each with 50 calls of each ki
 **Tests.** `MajorityLossTest`, and `ClusterConnectionsTest.keepsADisputedLeaderOnlyWhileANodeThatNamesItAnswers`.
 
 The Python drivers named here are in commit 0aaf42b1: `git restore --source 0aaf42b1 journal/drivers` restores them.
+
+## Writes through the etcd API
+
+An independent test paused two of three voters for 5 s, sent a `Put` to the third, and resumed them 1.5 s later. The put was saved: the 2 s in which a node
+waits for a new leader counted from the start of each call. They now also count from the node's loss of its leader.

@@ -32,6 +32,9 @@ public final class RaftHandle {
   private volatile Membership membership = Membership.EMPTY;
   private volatile boolean isVerified;
 
+  /** When the topology last ceased to name a leader, or this node's start. */
+  private volatile long leaderLossNanos;
+
   RaftHandle(RaftDriver driver, ReadBarrier readBarrier, PeerLinks peers) {
     this.driver = driver;
     this.readBarrier = readBarrier;
@@ -40,6 +43,7 @@ public final class RaftHandle {
     replica = driver.getReplica();
     feed = driver.getStorage().getFeed();
     snapshotService = driver.getStorage().getSnapshotService();
+    leaderLossNanos = context.getNanoTime();
   }
 
   /** Runs {@code task} on the core loop, unless the node has stopped. */
@@ -99,6 +103,11 @@ public final class RaftHandle {
     return topology;
   }
 
+  /** Returns how long the topology has named no leader, or 0 if it names one. */
+  public long getLeaderlessNanos() {
+    return topology.leaderId() == 0 ? context.getNanoTime() - leaderLossNanos : 0;
+  }
+
   /** Returns false while the node is recovering. */
   public boolean isVerified() {
     return isVerified;
@@ -136,6 +145,9 @@ public final class RaftHandle {
   }
 
   void setTopology(Topology newTopology, Membership newMembership) {
+    if (topology.leaderId() != 0 && newTopology.leaderId() == 0) {
+      leaderLossNanos = context.getNanoTime();
+    }
     membership = newMembership;
     topology = newTopology;
   }

@@ -219,8 +219,10 @@ final class LeaderForwarder {
       }
     }
 
+    /** A request waits through a failover, but not during a longer outage (P9). */
     void scheduleRetry(String cause) {
-      if (context.getNanoTime() - startNanos >= FAILOVER_TIMEOUT_NANOS) {
+      if (Math.max(context.getNanoTime() - startNanos, raft.getLeaderlessNanos())
+          >= FAILOVER_TIMEOUT_NANOS) {
         failCall(ErrorCode.NO_QUORUM, "no leader accepted the request: " + cause);
       } else {
         loop.schedule(RETRY_DELAY_NANOS, this::sendRequest);

@@ -146,6 +146,20 @@ class StoreServiceTest {
         .until(() -> follower.getStatus().join().detail().startsWith("no leader"));
   }
 
+  @Test
+  void writeIsNotQueuedOnceTheFailoverTimeoutHasPassed() {
+    IntStream.of(1, 2, 3)
+        .filter(nodeId -> nodeId != follower.getNodeId())
+        .forEach(cluster::stopNode);
+    await().atMost(TIMEOUT).until(() -> follower.getTopology().leaderId() == 0);
+    assertFails(follower.callLeader(-1, new byte[1]), ErrorCode.NO_QUORUM);
+
+    CompletableFuture<byte[]> laterCall = follower.callLeader(-1, new byte[1]);
+
+    assertThat(laterCall).isDone();
+    assertFails(laterCall, ErrorCode.NO_QUORUM);
+  }
+
   private static void assertFails(CompletableFuture<?> operation, ErrorCode expectedCode) {
     assertThatThrownBy(operation::join)
         .cause()
