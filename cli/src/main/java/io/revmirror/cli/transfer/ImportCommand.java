@@ -185,8 +185,12 @@ final class ImportCommand extends Subcommand {
           new Result(writer.getSavedCount(), revision),
           "imported " + writer.getSavedCount() + " rows");
     } catch (RevmirrorException e) {
+      String progress =
+          e.getCode() == ErrorCode.HISTORY_MISMATCH || e.getCode() == ErrorCode.CLUSTER_MISMATCH
+              ? "this store may lack the rows saved so far; repeat the import without --from-line"
+              : job.describeProgress();
       throw createLineError(
-          e.getCode(), job.getResumeLine(), e.getMessage() + " (" + job.describeProgress() + ")");
+          e.getCode(), job.getResumeLine(), e.getMessage() + " (" + progress + ")");
     }
   }
 
