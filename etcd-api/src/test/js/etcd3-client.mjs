@@ -35,7 +35,13 @@ assert.equal(await store.get("counter").number(), 10);
 
 await store.delete().key("devices/1");
 assert.equal(await deletedValue, '{"owner":"acme"}');
-await assert.rejects(client.leaseClient.leaseGrant({ TTL: 10 }), /UNIMPLEMENTED.*LeaseGrant/);
+
+const lease = store.lease(60);
+await lease.put("session").value("open");
+await lease.keepaliveOnce();
+assert.equal(await store.get("session").string(), "open");
+await lease.revoke();
+assert.equal(await store.get("session").string(), null);
 
 await watcher.cancel();
 client.close();
