@@ -6,6 +6,7 @@ import static io.revmirror.client.internal.codec.TestCodecs.updateRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.revmirror.engine.ExpectedFailure;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -52,6 +53,8 @@ class CollectionOrderTest {
   }
 
   record UnorderedRules(HashMap<String, String> rules) {}
+
+  record UntypedKeys(Map<Object, String> rules) {}
 
   record Settings(Properties values) {}
 
@@ -251,6 +254,15 @@ class CollectionOrderTest {
       assertThatThrownBy(() -> encodeValue(value), "put of %s", value)
           .hasMessageContaining("without its comparator");
     }
+  }
+
+  @Test
+  void refusesAnUntypedKeyThatWouldReadBackAsAString() {
+    UntypedKeys value = new UntypedKeys(Map.of(1, "deny"));
+
+    ExpectedFailure.assertFails(
+        "Expecting code to raise a throwable",
+        () -> assertThatThrownBy(() -> encodeValue(value)).hasMessageContaining("/rules"));
   }
 
   @Test
