@@ -59,3 +59,11 @@ bin/revmirror bench bulk --mirrors 30 --read-rate 15000 --records 500000 --secon
 | `getAll` of 16 rows, ns | 3,285; 2,895; 3,556 | 2,809; 2,692; 2,647 |
 
 Of the reads, only `getAll` lies outside the range of 0.5.0. What stands in the way of the rest is in [saturated-machines](saturated-machines.md), [peak-rate](peak-rate.md) and [first-bulk-job](first-bulk-job.md).
+
+The saturated fleet, `fleet --mirrors 60 --warm-up-seconds 70 --seconds 40`, in three more alternated runs. The first of 0.5.0 lost too much time to compare.
+
+| | 0.5.0 | fceefe21 |
+|---|---|---|
+| Time that the host withheld, s | 159, 19, 1 | 29, 1, 1 |
+| p99, ms | 35,203 failed; 1,555; 1,240 | 1,272; 37; 47 |
+| Leader changes | 6; 6; 0 | 0; 0; 0 |
