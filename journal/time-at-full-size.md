@@ -97,3 +97,15 @@ We stopped the three `fleet` phases' final comparison of the store with the mode
 - **A hot key has one turn for each commit latency.** The hottest is written 50 times a second. Once steal raises a turn above 20 ms, its queue grows at the *steady* rate, so a burst's backlog never drains. Even the bound was 78 to 606 ms.
   Only fewer turns (updates at the leader) or quieter machines remove that.
 - The slow-leader rule moved the leadership eight times in 25 minutes, as the steal moved between nodes. No election followed a timeout.
+
+## The release of 0.6.0
+
+No figure from separate machines is of this release, and one machine cannot give them: it cannot hold 60 mirrors of 20 million rows, run 300 mirrors without saturating, or lose unsynced writes. The questions:
+
+1. Does every acknowledged write survive a power loss on all five nodes? This needs six machines.
+2. What are T1 and T2 at 20 million rows, beside 0.5.0 on the same machines?
+3. What does the leader's loss cost, in a burst and at the steady rate?
+4. Do the limited load threads keep 60 cold mirrors from failing the transactions of the serving ones (T8)?
+5. Do 300 full mirrors (T3), and 1,000 of which 900 are partial (T14), stay near the bound?
+
+Questions 2 to 5 need 15 more machines for the mirrors.
