@@ -67,6 +67,10 @@ No further mechanism was found to be redundant: the large ones check reads or ke
 
 A put still loses what the application declares unstored, and behavior that belongs to a collection's class, such as a capacity. What a custom deserializer does with its tokens is the application's code, and no read can check it.
 
+A value declared as `Object` may read back as its JSON, and at first that also held for keys: a `Map<Object, V>` with the key `1` or a `UUID` read back with a `String`, so `get` missed a deny rule.
+A `Set<Object>` had the same flaw in `contains`, even for a small `Long`. Keys, and the elements of a decoded `Set`, must now keep their class. The comparison sees no declared types,
+so this also refuses a map with integer keys inside a value declared as `Object`. We accepted that: its reader would miss the same lookups.
+
 ## Cost
 
 `CodecCost` in the client's tests loads 0.5.0 and this version into one JVM and alternates them every 10 ms. These are the ratios of the medians, new over old, in

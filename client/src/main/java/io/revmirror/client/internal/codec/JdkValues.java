@@ -73,6 +73,15 @@ final class JdkValues {
         || value instanceof Map;
   }
 
+  /** Returns whether the class of {@code value} lets it equal the {@link #isUntyped} value. */
+  static boolean hasSameUntypedClass(Object value, Object untyped) {
+    return switch (untyped) {
+      case List<?> _ -> value instanceof List;
+      case Map<?, ?> _ -> value instanceof Map;
+      default -> value.getClass() == untyped.getClass();
+    };
+  }
+
   /** Returns whether {@code actual} equals {@code expected}, or is the same number or time. */
   static boolean isEquivalent(Object expected, Object actual) {
     if (expected instanceof URL) {

@@ -69,6 +69,11 @@ final class ValueComparison {
       new Difference(
           "", "would read back without its default properties; copy them into it before the put");
 
+  private interface ElementComparison {
+    @Nullable Difference compareElements(@Nullable Object expected, @Nullable Object actual)
+        throws IOException;
+  }
+
   private record IdentityPair(Object expected, Object actual) {
     @Override
     public boolean equals(Object other) {
@@ -288,17 +293,33 @@ final class ValueComparison {
         && !properties.keySet().containsAll(properties.stringPropertyNames())) {
       return LOST_DEFAULTS;
     }
-    Difference difference = compareUnordered(expected.entrySet(), actual.entrySet());
+    Difference difference =
+        compareUnordered(expected.entrySet(), actual.entrySet(), this::compareValues);
     return difference != null ? difference : compareCollectionFields(expected, actual);
   }
 
   private @Nullable Difference compareEntries(Map.Entry<?, ?> expected, Map.Entry<?, ?> actual)
       throws IOException {
-    Difference difference = compareValues(expected.getKey(), actual.getKey());
+    Difference difference = compareKeys(expected.getKey(), actual.getKey());
     if (difference == null) {
       difference = compareValues(expected.getValue(), actual.getValue());
     }
     return difference == null ? null : difference.prependSegment(expected.getKey());
+  }
+
+  /** A map key or set element must not read back as its JSON, because a lookup would miss it. */
+  private @Nullable Difference compareKeys(@Nullable Object expected, @Nullable Object actual)
+      throws IOException {
+    if (expected == null
+        || actual == null
+        || !JdkValues.isUntyped(actual)
+        || JdkValues.hasSameUntypedClass(expected, actual)) {
+      return compareValues(expected, actual);
+    }
+    return new Difference(
+        "",
+        "has a key or set element of class %s, which would read back as a %s, so that a lookup would miss it; declare its class instead of Object, or convert it to a String"
+            .formatted(expected.getClass().getName(), actual.getClass().getName()));
   }
 
   private @Nullable Difference compareCollections(Collection<?> expected, Collection<?> actual)
@@ -312,7 +333,8 @@ final class ValueComparison {
     Difference difference =
         isOrdered(expected) && isOrdered(actual)
             ? compareOrdered(expected, actual)
-            : compareUnordered(expected, actual);
+            : compareUnordered(
+                expected, actual, actual instanceof Set ? this::compareKeys : this::compareValues);
     if (difference == null
         && expected instanceof SequencedSet
         && !(actual instanceof SequencedCollection)
@@ -380,7 +402,8 @@ final class ValueComparison {
   }
 
   /** Pairs the elements with equal hashes first, and then all that remain. */
-  private @Nullable Difference compareUnordered(Collection<?> expected, Collection<?> actual)
+  private @Nullable Difference compareUnordered(
+      Collection<?> expected, Collection<?> actual, ElementComparison comparison)
       throws IOException {
     if (expected.size() != actual.size()) {
       return OTHER_VALUE;
@@ -395,7 +418,8 @@ final class ValueComparison {
     List<@Nullable Object> unpairedElements = new ArrayList<>();
     for (Object element : expected) {
       Deque<Integer> indexes = indexesByHash.get(computeHash(element, 0));
-      if (indexes == null || removeEqualCandidate(element, indexes, candidates) != null) {
+      if (indexes == null
+          || removeEqualCandidate(element, indexes, candidates, comparison) != null) {
         unpairedElements.add(element);
       }
     }
@@ -405,7 +429,8 @@ final class ValueComparison {
     Deque<Integer> remainingIndexes =
         new ArrayDeque<>(indexesByHash.values().stream().flatMap(Deque::stream).sorted().toList());
     for (Object element : unpairedElements) {
-      Difference difference = removeEqualCandidate(element, remainingIndexes, candidates);
+      Difference difference =
+          removeEqualCandidate(element, remainingIndexes, candidates, comparison);
       if (difference != null) {
         return difference;
       }
@@ -418,14 +443,17 @@ final class ValueComparison {
    * Otherwise returns the difference from the candidate with which it agrees in the most values.
    */
   private @Nullable Difference removeEqualCandidate(
-      @Nullable Object element, Deque<Integer> indexes, List<@Nullable Object> candidates)
+      @Nullable Object element,
+      Deque<Integer> indexes,
+      List<@Nullable Object> candidates,
+      ElementComparison comparison)
       throws IOException {
     Difference closestDifference = OTHER_VALUE;
-    long maxComparisonCount = 0;
+    long maxComparisonCount = -1;
     for (Iterator<Integer> iterator = indexes.iterator(); iterator.hasNext(); ) {
       int assumptionCount = assumptionOrder.size();
       long initialComparisonCount = comparisonCount;
-      Difference difference = compareValues(element, candidates.get(iterator.next()));
+      Difference difference = comparison.compareElements(element, candidates.get(iterator.next()));
       if (difference == null) {
         iterator.remove();
         return null;

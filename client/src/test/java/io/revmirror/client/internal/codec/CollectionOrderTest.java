@@ -6,8 +6,8 @@ import static io.revmirror.client.internal.codec.TestCodecs.updateRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.revmirror.engine.ExpectedFailure;
 import java.io.IOException;
+import java.time.DayOfWeek;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -55,6 +56,12 @@ class CollectionOrderTest {
   record UnorderedRules(HashMap<String, String> rules) {}
 
   record UntypedKeys(Map<Object, String> rules) {}
+
+  record IntegerKeys(Map<Integer, String> rules) {}
+
+  record UntypedElements(Set<Object> rules) {}
+
+  record UntypedValue(Object rules) {}
 
   record Settings(Properties values) {}
 
@@ -257,12 +264,35 @@ class CollectionOrderTest {
   }
 
   @Test
-  void refusesAnUntypedKeyThatWouldReadBackAsAString() {
-    UntypedKeys value = new UntypedKeys(Map.of(1, "deny"));
+  void refusesAKeyOrSetElementThatWouldReadBackAsItsJson() {
+    UUID id = new UUID(1, 2);
+    for (Object value :
+        List.of(
+            new UntypedKeys(Map.of(1, "deny")),
+            new UntypedKeys(Map.of("a", "allow", id, "deny")),
+            new UntypedKeys(Map.of(DayOfWeek.MONDAY, "deny")),
+            new UntypedValue(Map.of(1, "deny")),
+            new UntypedElements(Set.of("a", id)),
+            new UntypedElements(Set.of(7L)),
+            new UntypedElements(Set.of(new DenyList(Set.of("eve")))))) {
+      assertThatThrownBy(() -> encodeValue(value), "put of %s", value)
+          .hasMessageContaining("/rules")
+          .hasMessageContaining("a lookup would miss it");
+    }
+  }
 
-    ExpectedFailure.assertFails(
-        "Expecting code to raise a throwable",
-        () -> assertThatThrownBy(() -> encodeValue(value)).hasMessageContaining("/rules"));
+  @Test
+  void acceptsKeysAndSetElementsThatKeepTheirClass() throws IOException {
+    assertThat(encodeValue(new UntypedKeys(Map.of("1", "deny"))))
+        .asString()
+        .isEqualTo("{'rules':{'1':'deny'}}");
+    assertThat(encodeValue(new IntegerKeys(Map.of(1, "deny"))))
+        .asString()
+        .isEqualTo("{'rules':{'1':'deny'}}");
+    assertThat(encodeValue(new UntypedElements(Set.of(1, "1", true, List.of("a")))))
+        .asString()
+        .contains("'1'", "true", "['a']");
+    assertThat(encodeValue(new UntypedValue(Set.of(7L)))).asString().isEqualTo("{'rules':[7]}");
   }
 
   @Test

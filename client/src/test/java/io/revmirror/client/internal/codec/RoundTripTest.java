@@ -329,8 +329,8 @@ class RoundTripTest {
     Map<Object, Object> value = new LinkedHashMap<>();
     value.put("numbers", new Object[] {5L, 0.1f, new BigDecimal("1.50"), (short) 1, Double.NaN});
     value.put("id", new UUID(0, 1));
-    value.put(Role.OWNER, Set.of(Role.OWNER));
-    value.put(7, new byte[] {1});
+    value.put("OWNER", Set.of(Role.OWNER));
+    value.put("7", new byte[] {1});
     value.put("date", new Date(5));
     value.put("token", VALID);
     value.put("none", null);
