@@ -4,6 +4,7 @@ import com.networknt.schema.Error;
 import com.networknt.schema.ExecutionConfig;
 import com.networknt.schema.ExecutionContext;
 import com.networknt.schema.SchemaException;
+import java.util.List;
 import java.util.Locale;
 
 /**
@@ -15,6 +16,7 @@ final class CostBudget extends ExecutionContext {
   static final ScopedValue<CostBudget> CURRENT = ScopedValue.newInstance();
 
   private static final int ERROR_NANOS = 300;
+  private static final int MESSAGE_NANOS_PER_CHARACTER = 4;
   private static final ExecutionConfig CONFIG =
       ExecutionConfig.builder()
           .locale(Locale.ENGLISH)
@@ -54,6 +56,24 @@ final class CostBudget extends ExecutionContext {
   @Override
   public void addError(Error error) {
     chargeCost(ERROR_NANOS);
+    if ("not".equals(error.getKeyword())) { // The library has serialized the subschema for it.
+      for (Object argument : error.getArguments()) {
+        chargeCost((long) MESSAGE_NANOS_PER_CHARACTER * String.valueOf(argument).length());
+      }
+    }
     super.addError(error);
+    releaseErrors(getErrors().size() - 1);
+  }
+
+  /**
+   * Replaces the errors from {@code startIndex} on with one reference to the first error. Only that
+   * one is reported, and the library only tests whether a subschema has made the list longer.
+   */
+  void releaseErrors(int startIndex) {
+    List<Error> errors = getErrors();
+    if (errors.size() > startIndex) {
+      errors.subList(startIndex + 1, errors.size()).clear();
+      errors.set(startIndex, errors.getFirst());
+    }
   }
 }

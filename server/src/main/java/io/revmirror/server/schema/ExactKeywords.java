@@ -1,6 +1,7 @@
 package io.revmirror.server.schema;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import com.networknt.schema.ExecutionContext;
 import com.networknt.schema.Schema;
 import com.networknt.schema.SchemaContext;
@@ -33,6 +34,24 @@ final class ExactKeywords {
     @Override
     protected @Nullable BigDecimal getDividend(JsonNode node) {
       return node.isNumber() ? node.decimalValue() : null;
+    }
+  }
+
+  /** The library formats and keeps a message for each invalid name, which may quote a long enum. */
+  static final class PropertyNames extends BaseKeywordValidator {
+    private final Schema nameSchema;
+
+    PropertyNames(SchemaLocation location, JsonNode value, Schema parent, SchemaContext context) {
+      super(KeywordType.PROPERTY_NAMES, value, location, parent, context);
+      nameSchema = context.newSchema(location, value, parent);
+    }
+
+    @Override
+    public void validate(ExecutionContext context, JsonNode node, JsonNode root, NodePath path) {
+      for (Map.Entry<String, JsonNode> member : node.properties()) {
+        String name = member.getKey();
+        nameSchema.validate(context, TextNode.valueOf(name), root, path.append(name));
+      }
     }
   }
 

@@ -20,6 +20,14 @@ final class LinearPattern implements RegularExpression {
 
   private static final int CHARACTER_NANOS = 30;
 
+  private static final int ATOM_BYTES = 128;
+
+  /** The ranges of one Unicode property, such as that of all letters. */
+  private static final int PROPERTY_BYTES = 4096;
+
+  private static final java.util.regex.Pattern PROPERTY =
+      java.util.regex.Pattern.compile("\\\\[pP]");
+
   private static final String SPACES =
       "\\t-\\r \\xa0\\x{1680}\\x{2000}-\\x{200a}\\x{2028}\\x{2029}\\x{202f}\\x{205f}\\x{3000}\\x{feff}";
   private static final String NON_SPACES =
@@ -61,6 +69,11 @@ final class LinearPattern implements RegularExpression {
   public boolean matches(String value) {
     CostBudget.CURRENT.get().chargeCost((value.length() + 1L) * (CHARACTER_NANOS + 2 * atomCount));
     return pattern.matcher(value).find();
+  }
+
+  long estimateHeapBytes() {
+    long propertyCount = PROPERTY.matcher(pattern.pattern()).results().count();
+    return ATOM_BYTES * atomCount + PROPERTY_BYTES * propertyCount;
   }
 
   /** Appends the RE2 form of {@code source} to {@code output}, and returns its count of atoms. */

@@ -71,8 +71,11 @@ final class MeteredValidator implements KeywordValidator {
       int annotationCount = context.getAnnotations().asMap().getOrDefault(path, List.of()).size();
       nanos += (annotationCount + 1L) * (ANNOTATION_NANOS + (long) KEYWORD_NANOS * depth);
     }
-    ((CostBudget) context).chargeCost(nanos);
+    CostBudget budget = (CostBudget) context;
+    budget.chargeCost(nanos);
+    int errorCount = budget.getErrors().size();
     delegate.validate(context, node, root, path);
+    budget.releaseErrors(errorCount);
   }
 
   @Override

@@ -33,8 +33,22 @@ import java.util.regex.Pattern;
  * and wraps every keyword in a {@link MeteredValidator}.
  */
 final class SchemaCompiler {
-  /** References with different spellings compile the same subschema again. */
-  private static final int MAX_KEYWORD_COUNT = 65_536;
+  /**
+   * The limit of the estimated heap of one compiled schema. The length of the document does not
+   * bound it: repetitions in a pattern are expanded, and references compile their target again.
+   */
+  private static final int MAX_HEAP_BYTES = 16 << 20;
+
+  /** For a keyword, and for each element or member of its value. */
+  private static final int NODE_BYTES = 256;
+
+  /** The library stores copies of the base IRI for each identifier, anchor and reference. */
+  private static final int IRI_BYTES_PER_CHARACTER = 4;
+
+  /** The library recurses over the segments of a reference. */
+  private static final int MAX_REFERENCE_LENGTH = 1024;
+
+  private static final Set<String> REFERENCE_KEYWORDS = Set.of("$ref", "$dynamicRef");
 
   /** The library knows these, but 2020-12 does not. */
   private static final Set<String> FOREIGN_KEYWORDS =
@@ -62,7 +76,7 @@ final class SchemaCompiler {
   private record Reference(JsonNode source, KeywordValidator validator) {}
 
   private final ArrayDeque<Reference> unresolvedReferences = new ArrayDeque<>();
-  private int keywordCount;
+  private long heapBytes;
 
   private SchemaCompiler() {}
 
@@ -109,7 +123,7 @@ final class SchemaCompiler {
         SchemaRegistryConfig.builder()
             .locale(Locale.ENGLISH)
             .preloadSchema(false)
-            .regularExpressionFactory(LinearPattern::new)
+            .regularExpressionFactory(this::compilePattern)
             .build();
     return SchemaRegistry.withDialect(
         dialect.build(),
@@ -123,6 +137,32 @@ final class SchemaCompiler {
                               throw new SchemaException(
                                   "a reference to " + iri + " leaves the document");
                             })));
+  }
+
+  private LinearPattern compilePattern(String source) {
+    LinearPattern pattern = new LinearPattern(source);
+    chargeHeapBytes(pattern.estimateHeapBytes());
+    return pattern;
+  }
+
+  private static long estimateHeapBytes(String keyword, JsonNode value, SchemaLocation location) {
+    long byteCount = NODE_BYTES * (1L + value.size());
+    if (keyword.equals("enum")) { // Its error message quotes all values.
+      byteCount += JsonTrees.measureDeepNanos(value);
+    } else if (keyword.startsWith("$")) {
+      int iriLength = String.valueOf(location.getAbsoluteIri()).length() + value.asText().length();
+      byteCount += (long) IRI_BYTES_PER_CHARACTER * iriLength;
+    }
+    return byteCount;
+  }
+
+  private void chargeHeapBytes(long byteCount) {
+    heapBytes += byteCount;
+    if (heapBytes > MAX_HEAP_BYTES) {
+      throw new SchemaException(
+          "its patterns and references expand to over %d MiB; put a repeated pattern in $defs"
+              .formatted(MAX_HEAP_BYTES >> 20));
+    }
   }
 
   /** A misspelled keyword would otherwise check nothing. */
@@ -175,9 +215,12 @@ final class SchemaCompiler {
     public KeywordValidator newValidator(
         SchemaLocation location, JsonNode value, Schema parent, SchemaContext context)
         throws Exception {
-      if (++keywordCount > MAX_KEYWORD_COUNT) {
+      chargeHeapBytes(estimateHeapBytes(getValue(), value, location));
+      if (REFERENCE_KEYWORDS.contains(getValue())
+          && value.asText().length() > MAX_REFERENCE_LENGTH) {
         throw new SchemaException(
-            "its references expand to over " + MAX_KEYWORD_COUNT + " keywords");
+            "a %s has %d characters, limit %d"
+                .formatted(getValue(), value.asText().length(), MAX_REFERENCE_LENGTH));
       }
       if (COUNT_KEYWORD.matcher(getValue()).matches() && !value.canConvertToInt()) {
         throw new SchemaException(getValue() + " is " + value + ", limit " + Integer.MAX_VALUE);
@@ -185,6 +228,8 @@ final class SchemaCompiler {
       KeywordValidator validator =
           switch (getValue()) {
             case "multipleOf" -> new ExactKeywords.MultipleOf(location, value, parent, context);
+            case "propertyNames" ->
+                new ExactKeywords.PropertyNames(location, value, parent, context);
             case "uniqueItems" -> new ExactKeywords.UniqueItems(location, value, parent, context);
             // The validator of contains applies these. Their own rejects every value if the
             // maximum is below the minimum, also one that is no array.

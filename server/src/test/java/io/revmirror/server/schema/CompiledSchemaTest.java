@@ -4,13 +4,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Named.named;
 
 import io.revmirror.engine.extract.InvalidValueException;
+import io.revmirror.engine.model.SchemaDefinition;
 import java.util.HexFormat;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CompiledSchemaTest {
   @ParameterizedTest
@@ -190,6 +197,77 @@ class CompiledSchemaTest {
   }
 
   @Test
+  void notIsChargedForTheSubschemaThatItsErrorQuotes() {
+    String document =
+        "{\"anyOf\":[{\"items\":{\"not\":{\"title\":\"" + "x".repeat(60_000) + "\"}}},true]}";
+
+    assertThat(findViolation(document, "[1,1]")).isNull();
+    assertThat(findViolation(document, "[" + "1,".repeat(1000) + "1]"))
+        .contains("exceeds the limit of 200 ms");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"additionalProperties", "propertyNames"})
+  void checkRetainsOneErrorOfAFailedSubschema(String keyword) {
+    CostBudget budget = new CostBudget(Long.MAX_VALUE);
+    String document = "{\"anyOf\":[{\"" + keyword + "\":{\"type\":\"null\"}}]}";
+
+    SchemaCompiler.compileSchema(JsonTrees.parseTree(document.getBytes(UTF_8), budget))
+        .validate(budget, JsonTrees.parseTree("{\"a\":1,\"b\":2}".getBytes(UTF_8), budget));
+
+    assertThat(budget.getErrors())
+        .singleElement()
+        .extracting(error -> error.getInstanceLocation() + " " + error.getKeyword())
+        .isEqualTo("/a type");
+  }
+
+  static Stream<Named<String>> listExpandingDocuments() {
+    String references = joinElements(40, i -> "{\"$ref\":\"#" + "/not".repeat(i + 1) + "\"}");
+    String nestedTarget =
+        "{\"not\":".repeat(40) + "{\"enum\":[" + joinElements(9000, i -> "" + i) + "]}";
+    return Stream.of(
+        named("repetitions", createAllOf("", 100, _ -> "{\"pattern\":\"a{999}b{999}\"}")),
+        named(
+            "Unicode properties",
+            createAllOf("", 30, _ -> "{\"pattern\":\"" + "\\\\p{L}".repeat(200) + "\"}")),
+        named(
+            "base IRI",
+            createAllOf(
+                "\"$id\":\"revmirror://a/" + "a".repeat(30_000) + "/\",",
+                200,
+                i -> "{\"$id\":\"" + i + "\"}")),
+        named(
+            "nested targets",
+            createAllOf("\"not\":" + nestedTarget + "}".repeat(40) + ",", 1, _ -> references)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listExpandingDocuments")
+  void documentThatExpandsBeyondTheHeapLimitIsRefused(String document) {
+    assertThat(document).hasSizeLessThan(SchemaDefinition.MAX_DOCUMENT_BYTES);
+    assertThatThrownBy(() -> CompiledSchema.compileDocument(document))
+        .isInstanceOf(InvalidValueException.class)
+        .hasMessageContaining("expand to over 16 MiB");
+  }
+
+  @Test
+  void largestOrdinaryDocumentFitsTheHeapLimit() {
+    String document =
+        createAllOf("", 1400, _ -> "{\"type\":\"string\",\"pattern\":\"^[a-z]{1,64}$\"}");
+
+    assertThat(findViolation(document, "\"a\"")).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"$ref", "$dynamicRef"})
+  void referenceThatWouldOverflowTheStackIsRefused(String keyword) {
+    String document = "{\"" + keyword + "\":\"#" + "/a".repeat(30_000) + "\"}";
+
+    assertThatThrownBy(() -> CompiledSchema.compileDocument(document))
+        .hasMessageContaining("60001 characters, limit 1024");
+  }
+
+  @Test
   void largestValueFitsTheCostLimit() {
     String value =
         IntStream.range(0, 100_000)
@@ -208,6 +286,14 @@ class CompiledSchemaTest {
 
     assertThat(RecentResults.checkValue(schema, value, 50_000).costNanos()).isGreaterThan(50_000);
     assertThat(RecentResults.checkValue(schema, value, Long.MAX_VALUE).violation()).isNull();
+  }
+
+  private static String createAllOf(String members, int count, IntFunction<String> subschema) {
+    return "{" + members + "\"allOf\":[" + joinElements(count, subschema) + "]}";
+  }
+
+  private static String joinElements(int count, IntFunction<String> element) {
+    return IntStream.range(0, count).mapToObj(element).collect(joining(","));
   }
 
   private static String findViolation(String document, String value) {
