@@ -100,11 +100,11 @@ final class ChunkCodec {
     }
   }
 
-  /** Subtracts {@code omittedRowCount} from each rank. */
+  /** Adds {@code baseRank} to each rank. */
   static void readMembers(
       ByteReader reader,
       int memberCount,
-      long omittedRowCount,
+      long baseRank,
       ChunkImporter importer,
       ProcessorYielder yielder) {
     byte[] indexKey = null;
@@ -113,7 +113,7 @@ final class ChunkCodec {
       int rankDelta = reader.readVarInt();
       if (rankDelta == NEW_INDEX_KEY) {
         indexKey = readAscendingKey(reader, indexKey);
-        rowRank = reader.readVarInt() - omittedRowCount;
+        rowRank = baseRank + reader.readVarInt();
       } else if (indexKey == null) {
         throw new MalformedDataException("the first member of a chunk has no index key");
       }

@@ -7,7 +7,10 @@ import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.Scope;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
 
 /** The rows and the keyspace of each chunk of a manifest. Immutable. */
 public final class ChunkLayout {
@@ -20,9 +23,7 @@ public final class ChunkLayout {
   /** For each chunk, the index of its keyspace in the table, or {@link Scope#NOT_FOUND}. */
   private final int[] keyspaceIndexes;
 
-  /** For each keyspace, the number of rows before it in the chunks of this manifest. */
-  private final long[] keyspaceRanks;
-
+  private final Map<Integer, Integer> chunkIndexesById = new HashMap<>();
   private final long compressedBytes;
 
   /**
@@ -33,7 +34,6 @@ public final class ChunkLayout {
   public ChunkLayout(SnapshotManifest manifest) {
     this.manifest = manifest;
     table = manifest.keyspaceTable();
-    keyspaceRanks = computeKeyspaceRanks(table);
     compressedBytes = manifest.getCompressedBytes();
     firstRowRanks = new int[manifest.getChunkCount() + 1];
     keyspaceIndexes = new int[manifest.getChunkCount()];
@@ -45,12 +45,13 @@ public final class ChunkLayout {
       if (firstRowRanks[index + 1] < 0) {
         throw new MalformedDataException(manifest + " exceeds " + Integer.MAX_VALUE + " rows");
       }
-      while (nextKeyspace < keyspaceRanks.length
+      while (nextKeyspace < table.sections().size()
           && getEndRank(nextKeyspace) <= firstRowRanks[index]) {
         nextKeyspace++;
       }
       keyspaceIndexes[index] =
           hasRows ? findKeyspaceOfRows(index, nextKeyspace) : findKeyspaceOfMembers(index);
+      chunkIndexesById.put(manifest.getChunkId(index), index);
     }
   }
 
@@ -59,12 +60,20 @@ public final class ChunkLayout {
     return compressedBytes;
   }
 
-  /** Returns the keyspace that holds all entries of the chunk, or else {@link Scope#ALL}. */
-  public Scope getChunkScope(int chunkIndex) {
-    int keyspaceIndex = keyspaceIndexes[chunkIndex];
-    return keyspaceIndex == Scope.NOT_FOUND
-        ? Scope.ALL
-        : Scope.of(List.of(table.keyspaces().getPrefix(keyspaceIndex)));
+  /**
+   * Returns the index of the chunk that a request names, or -1. The result does not tell a missing
+   * chunk from one that the requester may not read, so that it cannot count those.
+   *
+   * @param chunkId an id, or an index from a client of 0.5.0, which needs access to all keys
+   * @param canRead tests the requester's access to a scope
+   */
+  public int findChunkIndex(int chunkId, Predicate<Scope> canRead) {
+    if (chunkId < KeyspaceTable.MIN_CHUNK_ID) {
+      boolean exists = !table.isSelection() && chunkId < keyspaceIndexes.length;
+      return exists && canRead.test(Scope.ALL) ? chunkId : -1;
+    }
+    Integer chunkIndex = chunkIndexesById.get(chunkId);
+    return chunkIndex != null && canRead.test(getChunkScope(chunkIndex)) ? chunkIndex : -1;
   }
 
   /**
@@ -78,11 +87,15 @@ public final class ChunkLayout {
       throw new IllegalArgumentException("cannot select " + scope + " from the " + manifest);
     }
     List<KeyspaceTable.Section> sections = new ArrayList<>();
-    boolean[] isSelected = new boolean[keyspaceRanks.length];
+    boolean[] isSelected = new boolean[table.sections().size()];
+    int selectedRowCount = 0;
     for (byte[] prefix : scope.getPrefixes()) {
       int keyspaceIndex = table.keyspaces().indexOf(prefix);
       isSelected[keyspaceIndex] = true;
-      sections.add(table.sections().get(keyspaceIndex));
+      KeyspaceTable.Section section = table.sections().get(keyspaceIndex);
+      sections.add(
+          new KeyspaceTable.Section(selectedRowCount, section.rowCount(), section.digest()));
+      selectedRowCount += section.rowCount();
     }
     List<Integer> sourceIndexes = new ArrayList<>();
     for (int index = 0; index < keyspaceIndexes.length; index++) {
@@ -103,7 +116,12 @@ public final class ChunkLayout {
             catalog.nextIndexId()),
         sourceIndexes.stream().map(manifest.chunks()::get).toList(),
         new byte[0],
-        new KeyspaceTable(scope, sections, true, sourceIndexes));
+        new KeyspaceTable(
+            scope,
+            sections,
+            true,
+            (int) sourceIndexes.stream().filter(manifest::isLocalCopy).count(),
+            sourceIndexes.stream().map(manifest::getChunkId).toList()));
   }
 
   /** Returns the rank of the chunk's first row, or the row count for the index after the last. */
@@ -115,36 +133,34 @@ public final class ChunkLayout {
     return keyspaceIndexes[chunkIndex];
   }
 
-  /** Returns how many rows of the source that precede the chunk's keyspace are not selected. */
-  long countOmittedRows(int chunkIndex) {
-    int keyspaceIndex = keyspaceIndexes[chunkIndex];
-    return keyspaceIndex == Scope.NOT_FOUND
-        ? 0
-        : table.sections().get(keyspaceIndex).firstRowRank() - keyspaceRanks[keyspaceIndex];
+  /** Returns the rank from which the index entries of the chunk count their rows. */
+  int getBaseRank(int chunkIndex) {
+    return manifest.isLocalCopy(chunkIndex) ? getFirstRank(keyspaceIndexes[chunkIndex]) : 0;
   }
 
-  private static long[] computeKeyspaceRanks(KeyspaceTable table) {
-    long[] ranks = new long[table.sections().size()];
-    long selectedRowCount = 0;
-    for (int index = 0; index < ranks.length; index++) {
-      KeyspaceTable.Section section = table.sections().get(index);
-      ranks[index] = table.isSelection() ? selectedRowCount : section.firstRowRank();
-      selectedRowCount += section.rowCount();
-    }
-    return ranks;
+  /** Returns the keyspace that the chunk describes alone, or else {@link Scope#ALL}. */
+  private Scope getChunkScope(int chunkIndex) {
+    int keyspaceIndex = keyspaceIndexes[chunkIndex];
+    return keyspaceIndex == Scope.NOT_FOUND
+        ? Scope.ALL
+        : Scope.of(List.of(table.keyspaces().getPrefix(keyspaceIndex)));
+  }
+
+  private int getFirstRank(int keyspaceIndex) {
+    return table.sections().get(keyspaceIndex).firstRowRank();
   }
 
   private long getEndRank(int keyspaceIndex) {
-    return keyspaceRanks[keyspaceIndex] + table.sections().get(keyspaceIndex).rowCount();
+    return (long) getFirstRank(keyspaceIndex) + table.sections().get(keyspaceIndex).rowCount();
   }
 
   /** {@code candidate} is the first keyspace that ends after the first row of the chunk. */
   private int findKeyspaceOfRows(int chunkIndex, int candidate) {
     int endRank = firstRowRanks[chunkIndex + 1];
-    if (candidate == keyspaceRanks.length || endRank <= keyspaceRanks[candidate]) {
+    if (candidate == table.sections().size() || endRank <= getFirstRank(candidate)) {
       return Scope.NOT_FOUND;
     }
-    if (firstRowRanks[chunkIndex] < keyspaceRanks[candidate] || endRank > getEndRank(candidate)) {
+    if (firstRowRanks[chunkIndex] < getFirstRank(candidate) || endRank > getEndRank(candidate)) {
       throw new MalformedDataException("chunk " + chunkIndex + " crosses the bound of a keyspace");
     }
     return candidate;
@@ -157,6 +173,13 @@ public final class ChunkLayout {
       throw new MalformedDataException(
           "chunk " + chunkIndex + " belongs to the unknown index " + space);
     }
-    return table.keyspaces().findPrefixOf(index.spec().keyPrefix());
+    if (!manifest.isLocalCopy(chunkIndex)) {
+      return Scope.NOT_FOUND; // Its ranks count the rows of other keyspaces.
+    }
+    int keyspaceIndex = table.keyspaces().findPrefixOf(index.spec().keyPrefix());
+    if (keyspaceIndex == Scope.NOT_FOUND) {
+      throw new MalformedDataException("chunk " + chunkIndex + " is a local copy in no keyspace");
+    }
+    return keyspaceIndex;
   }
 }

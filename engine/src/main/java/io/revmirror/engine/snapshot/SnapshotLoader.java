@@ -86,12 +86,15 @@ public final class SnapshotLoader implements AutoCloseable {
           "chunk " + chunkIndex + " of the " + manifest + " does not match its hash");
     }
     if (markStarted(chunkIndex)) {
-      importerGuard.runGuarded(
-          () ->
-              importer.importChunk(
-                  chunkIndex,
-                  descriptor.space(),
-                  target -> decodeChunk(chunkIndex, chunk, target)));
+      // Only a selection lacks the originals.
+      if (!manifest.isLocalCopy(chunkIndex) || manifest.keyspaceTable().isSelection()) {
+        importerGuard.runGuarded(
+            () ->
+                importer.importChunk(
+                    chunkIndex,
+                    descriptor.space(),
+                    target -> decodeChunk(chunkIndex, chunk, target)));
+      }
       markLoaded();
     }
   }
@@ -149,8 +152,7 @@ public final class SnapshotLoader implements AutoCloseable {
     int firstRank = layout.getFirstRowRank(chunkIndex);
     int entryCount = descriptor.entryCount();
     if (descriptor.space() != Keys.ROW_SPACE) {
-      ChunkCodec.readMembers(
-          reader, entryCount, layout.countOmittedRows(chunkIndex), target, yielder);
+      ChunkCodec.readMembers(reader, entryCount, layout.getBaseRank(chunkIndex), target, yielder);
     } else if (isCoded) {
       CodedRowCodec.readRows(reader, buffer, firstRank, entryCount, target, yielder);
     } else {

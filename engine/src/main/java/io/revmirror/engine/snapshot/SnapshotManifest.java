@@ -5,7 +5,6 @@ import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.engine.model.IndexCatalog;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.zip.CRC32C;
@@ -14,7 +13,8 @@ import java.util.zip.CRC32C;
  * Identifies a snapshot and lists its chunks.
  *
  * @param digest the digest of the rows and index entries, which a load verifies
- * @param chunks row chunks in key order, then each index's chunks in position order
+ * @param chunks row chunks in key order, then each index's chunks in position order, then the local
+ *     copies
  * @param attachment state of the store nodes, opaque to the engine
  * @param keyspaceTable empty unless a store node wrote the snapshot
  */
@@ -32,10 +32,12 @@ public record SnapshotManifest(
 
   public SnapshotManifest {
     chunks = List.copyOf(chunks);
-    if (keyspaceTable.isSelection() && keyspaceTable.sourceIndexes().size() != chunks.size()) {
+    int idCount = keyspaceTable.chunkIds().size();
+    if (!keyspaceTable.equals(KeyspaceTable.EMPTY)
+        && (idCount != chunks.size() || keyspaceTable.localCopyCount() > idCount)) {
       throw new MalformedDataException(
-          "a manifest has %d chunks and %d source indexes"
-              .formatted(chunks.size(), keyspaceTable.sourceIndexes().size()));
+          "a manifest has %d chunks, %d chunk ids and %d local copies"
+              .formatted(chunks.size(), idCount, keyspaceTable.localCopyCount()));
     }
   }
 
@@ -121,20 +123,31 @@ public record SnapshotManifest(
   /** Returns this manifest, which must not be a selection, in the format that 0.5.0 decodes. */
   public SnapshotManifest withoutKeyspaceTable() {
     return new SnapshotManifest(
-        clusterId, revision, historyHash, digest, catalog, chunks, attachment);
+        clusterId, revision, historyHash, digest, catalog, withoutLocalCopies().chunks, attachment);
   }
 
-  /** Returns the index by which nodes and peers know the chunk. It differs only in a selection. */
-  public int getSourceIndex(int chunkIndex) {
-    return keyspaceTable.isSelection() ? keyspaceTable.sourceIndexes().get(chunkIndex) : chunkIndex;
+  /** Returns this manifest, which must not be a selection, with only what a full mirror loads. */
+  public SnapshotManifest withoutLocalCopies() {
+    return new SnapshotManifest(
+        clusterId,
+        revision,
+        historyHash,
+        digest,
+        catalog,
+        chunks.subList(0, chunks.size() - keyspaceTable.localCopyCount()),
+        attachment,
+        keyspaceTable.withoutLocalCopies());
   }
 
-  /** Inverts {@link #getSourceIndex}. Returns -1 if this manifest does not list the chunk. */
-  public int findChunkIndex(int sourceIndex) {
-    if (keyspaceTable.isSelection()) {
-      return Math.max(-1, Collections.binarySearch(keyspaceTable.sourceIndexes(), sourceIndex));
-    }
-    return sourceIndex < chunks.size() ? sourceIndex : -1;
+  /** Returns the id by which nodes and peers know the chunk. Without keyspaces it is the index. */
+  public int getChunkId(int chunkIndex) {
+    List<Integer> chunkIds = keyspaceTable.chunkIds();
+    return chunkIds.isEmpty() ? chunkIndex : chunkIds.get(chunkIndex);
+  }
+
+  /** See {@link KeyspaceTable}. */
+  boolean isLocalCopy(int chunkIndex) {
+    return chunkIndex >= chunks.size() - keyspaceTable.localCopyCount();
   }
 
   private static int computeChecksum(byte[] bytes, int from, int toExclusive) {

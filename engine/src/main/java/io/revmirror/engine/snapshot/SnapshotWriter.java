@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.memory.ResourceGuard;
+import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexTrees;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
@@ -40,6 +41,9 @@ public final class SnapshotWriter implements AutoCloseable {
   /** About twice the time of each half of the work on a chunk, delimiting and encoding. */
   private static final long YIELD_DURATION_NANOS = 8_000_000;
 
+  /** The entries of a chunk. Those of an index count their rows from {@code baseRank}. */
+  private record EntryRange(int space, int fromRank, int entryCount, int baseRank) {}
+
   private final EngineView view;
   private final int targetChunkBytes;
   private final BooleanSupplier isBackground;
@@ -54,7 +58,13 @@ public final class SnapshotWriter implements AutoCloseable {
   /** The ranks at which a keyspace starts or ends, and so a chunk of rows. */
   private final NavigableSet<Integer> keyspaceBounds = new TreeSet<>(List.of(Integer.MAX_VALUE));
 
-  private @Nullable KeyspaceTable keyspaceTable;
+  private final Scope keyspaces;
+  private final List<KeyspaceTable.Section> sections = new ArrayList<>();
+
+  /** The local copies ({@link KeyspaceTable}) that {@link #nextChunk} has not returned yet. */
+  private final Deque<EntryRange> remainingCopies = new ArrayDeque<>();
+
+  private int localCopyCount;
   private int nextRank;
   private int chunkCount;
 
@@ -78,6 +88,7 @@ public final class SnapshotWriter implements AutoCloseable {
     this.isBackground = isBackground;
     this.view = view;
     this.targetChunkBytes = targetChunkBytes;
+    keyspaces = isCoded ? Scope.NONE : view.getCatalog().prefixes().getKeyspaces();
     exporter = new StateExporter(view);
     exporterGuard = new ResourceGuard("snapshot writer", exporter.createReleaser());
     IndexTrees.describeTrees(view.getCatalog())
@@ -91,9 +102,8 @@ public final class SnapshotWriter implements AutoCloseable {
 
   /** Delimits the next chunk, or returns null after the last. */
   public synchronized @Nullable PendingChunk nextChunk() {
-    if (keyspaceTable == null) {
-      keyspaceTable =
-          isCoded ? KeyspaceTable.EMPTY : exporterGuard.callGuarded(this::delimitKeyspaces);
+    if (sections.size() < keyspaces.getPrefixCount()) {
+      exporterGuard.runGuarded(this::delimitKeyspaces);
     }
     while (!remainingSpaces.isEmpty()) {
       int space = remainingSpaces.getFirst();
@@ -106,12 +116,16 @@ public final class SnapshotWriter implements AutoCloseable {
                       space, fromRank, endRowRank, targetChunkBytes, createYielder()::countEntry));
       if (entryCount > 0) {
         nextRank += entryCount;
-        return new PendingChunk(chunkCount++, space, fromRank, entryCount);
+        EntryRange range = new EntryRange(space, fromRank, entryCount, 0);
+        addLocalCopy(range);
+        return new PendingChunk(chunkCount++, range);
       }
       remainingSpaces.removeFirst();
       nextRank = 0;
     }
-    return null;
+    return remainingCopies.isEmpty()
+        ? null
+        : new PendingChunk(chunkCount++, remainingCopies.remove());
   }
 
   /** Returns the share of the rows that have been delimited, from 0 to 99. */
@@ -133,7 +147,7 @@ public final class SnapshotWriter implements AutoCloseable {
   /** Returns the manifest and closes this writer. Every chunk must have been encoded. */
   public synchronized SnapshotManifest finish(UUID clusterId, byte[] attachment) {
     List<ChunkDescriptor> chunks = List.copyOf(descriptorsByIndex.values());
-    if (!remainingSpaces.isEmpty() || chunks.size() != chunkCount) {
+    if (!remainingSpaces.isEmpty() || !remainingCopies.isEmpty() || chunks.size() != chunkCount) {
       throw new IllegalStateException(
           "the snapshot is incomplete after " + chunks.size() + " encoded chunks");
     }
@@ -146,7 +160,14 @@ public final class SnapshotWriter implements AutoCloseable {
         view.getCatalog(),
         chunks,
         attachment,
-        requireNonNull(keyspaceTable));
+        sections.isEmpty()
+            ? KeyspaceTable.EMPTY
+            : new KeyspaceTable(
+                keyspaces,
+                sections,
+                false,
+                localCopyCount,
+                KeyspaceTable.generateChunkIds(view.getHistoryHash(), chunkCount)));
   }
 
   /** Frees the writer's memory as soon as no chunk is being encoded. */
@@ -155,9 +176,7 @@ public final class SnapshotWriter implements AutoCloseable {
     exporterGuard.close();
   }
 
-  private KeyspaceTable delimitKeyspaces() {
-    Scope keyspaces = view.getCatalog().prefixes().getKeyspaces();
-    List<KeyspaceTable.Section> sections = new ArrayList<>();
+  private void delimitKeyspaces() {
     for (byte[] prefix : keyspaces.getPrefixes()) {
       int firstRank = (int) view.countRows(new KeyRange(new byte[0], prefix));
       int rowCount = (int) view.countRows(KeyRange.ofPrefix(prefix));
@@ -167,7 +186,19 @@ public final class SnapshotWriter implements AutoCloseable {
       sections.add(new KeyspaceTable.Section(firstRank, rowCount, digest));
       keyspaceBounds.addAll(List.of(firstRank, firstRank + rowCount));
     }
-    return KeyspaceTable.ofSections(keyspaces, sections);
+  }
+
+  /** Does nothing unless {@code range} belongs to an index inside a keyspace. */
+  private void addLocalCopy(EntryRange range) {
+    IndexDefinition index = view.getCatalog().findById(range.space());
+    int keyspaceIndex =
+        index == null ? Scope.NOT_FOUND : keyspaces.findPrefixOf(index.spec().keyPrefix());
+    if (keyspaceIndex != Scope.NOT_FOUND) {
+      int baseRank = sections.get(keyspaceIndex).firstRowRank();
+      remainingCopies.add(
+          new EntryRange(range.space(), range.fromRank(), range.entryCount(), baseRank));
+      localCopyCount++;
+    }
   }
 
   private ProcessorYielder createYielder() {
@@ -180,12 +211,14 @@ public final class SnapshotWriter implements AutoCloseable {
     private final int space;
     private final int fromRank;
     private final int entryCount;
+    private final int baseRank;
 
-    private PendingChunk(int index, int space, int fromRank, int entryCount) {
+    private PendingChunk(int index, EntryRange range) {
       this.index = index;
-      this.space = space;
-      this.fromRank = fromRank;
-      this.entryCount = entryCount;
+      space = range.space();
+      fromRank = range.fromRank();
+      entryCount = range.entryCount();
+      baseRank = range.baseRank();
     }
 
     /** Returns the index of this chunk in the manifest. */
@@ -256,7 +289,7 @@ public final class SnapshotWriter implements AutoCloseable {
           fromRank,
           entryCount,
           (indexKey, rowRank) -> {
-            members.accept(indexKey, rowRank);
+            members.accept(indexKey, rowRank - baseRank);
             yielder.countEntry();
           });
     }

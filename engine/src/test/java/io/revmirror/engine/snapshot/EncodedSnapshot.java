@@ -36,6 +36,17 @@ public record EncodedSnapshot(SnapshotManifest manifest, List<byte[]> chunks) {
     return writeSnapshot(engine, targetChunkBytes).loadEngine(compression);
   }
 
+  /** Returns the chunks that a node serves to a holder of {@code offered}. */
+  EncodedSnapshot selectChunks(SnapshotManifest offered) {
+    ChunkLayout layout = new ChunkLayout(manifest);
+    return new EncodedSnapshot(
+        offered,
+        IntStream.range(0, offered.getChunkCount())
+            .mapToObj(
+                index -> chunks.get(layout.findChunkIndex(offered.getChunkId(index), _ -> true)))
+            .toList());
+  }
+
   Engine loadEngine() {
     return loadEngine(CompressionPolicy.NONE);
   }

@@ -8,22 +8,26 @@ import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.batch.BatchSlicer;
 import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.batch.ChangeBatchBuilder;
 import io.revmirror.engine.batch.ChangeCursor;
 import io.revmirror.engine.batch.ChangeType;
 import io.revmirror.engine.batch.ScopedChain;
 import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.engine.model.HistoryHashMask;
 import io.revmirror.engine.model.IndexDefinition;
+import io.revmirror.engine.model.IndexField;
+import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.model.PrefixEntry;
 import io.revmirror.engine.model.Scope;
+import io.revmirror.engine.model.TransactionId;
 import io.revmirror.engine.store.OffHeapEngine;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -108,6 +112,17 @@ class KeyspaceModelTest {
   }
 
   @Test
+  void selectionDoesNotDependOnTheRowsBeforeItsKeyspace() {
+    SnapshotManifest first = selectKeyspaceAfter(/* precedingRowCount= */ 0);
+    SnapshotManifest second = selectKeyspaceAfter(/* precedingRowCount= */ 300);
+
+    assertThat(second.chunks()).hasSize(2).isEqualTo(first.chunks());
+    assertThat(second.keyspaceTable().sections()).isEqualTo(first.keyspaceTable().sections());
+    assertThat(List.of(second.getChunkId(0), second.getChunkId(1)))
+        .allMatch(chunkId -> chunkId >= KeyspaceTable.MIN_CHUNK_ID);
+  }
+
+  @Test
   void anyDamagedByteOfAScopedBatchIsDetected() {
     KeyspaceHistory history = new KeyspaceHistory(1);
     applyBatch(history.createKeyspaceBatch("a/"));
@@ -159,6 +174,29 @@ class KeyspaceModelTest {
     assertThat(entryCount).isPositive();
   }
 
+  private static SnapshotManifest selectKeyspaceAfter(int precedingRowCount) {
+    byte[] key = Keys.fromString("own/1");
+    ChangeBatchBuilder builder =
+        new ChangeBatchBuilder(1, 0)
+            .beginCommit(TransactionId.NONE)
+            .putPrefixEntry(PrefixEntry.ofKeyspace(Keys.fromString("own/")))
+            .endCommit()
+            .beginCommit(TransactionId.NONE)
+            .putIndex(
+                IndexDefinition.ofReady(1, IndexSpec.of("own", "own/", IndexField.ofJson("/a"))))
+            .putRow(key, new byte[1], 3, 1)
+            .addIndexEntry(1, new byte[] {1}, key);
+    for (int index = 0; index < precedingRowCount; index++) {
+      builder.putRow(Keys.fromString("other/" + index), new byte[1], 3, 1);
+    }
+    try (Engine engine = OffHeapEngine.createEmpty(1, 0)) {
+      engine.apply(builder.endCommit().build());
+      engine.publish();
+      return new ChunkLayout(EncodedSnapshot.writeSnapshot(engine, CHUNK_BYTES).manifest())
+          .selectScope(Scope.of("own/"));
+    }
+  }
+
   private void applyBatch(ChangeBatch batch) {
     node.apply(batch);
     node.publish();
@@ -180,8 +218,7 @@ class KeyspaceModelTest {
     }
     // This is what a mirror of 0.5.0 loads.
     try (Engine copy =
-        new EncodedSnapshot(snapshot.manifest().withoutKeyspaceTable(), snapshot.chunks())
-            .loadEngine()) {
+        snapshot.selectChunks(snapshot.manifest().withoutKeyspaceTable()).loadEngine()) {
       assertThat(copy.getWriterView().getDigest()).isEqualTo(node.getWriterView().getDigest());
     }
     for (Scope scope : SCOPES) {
@@ -224,12 +261,7 @@ class KeyspaceModelTest {
       this.scope = scope;
       byte[] encoded = new ChunkLayout(source.manifest()).selectScope(scope).encode();
       assertHasNoSecret(encoded);
-      SnapshotManifest manifest = SnapshotManifest.decode(encoded);
-      List<byte[]> chunks =
-          IntStream.range(0, manifest.getChunkCount())
-              .mapToObj(index -> source.chunks().get(manifest.getSourceIndex(index)))
-              .toList();
-      engine = new EncodedSnapshot(manifest, chunks).loadEngine();
+      engine = source.selectChunks(SnapshotManifest.decode(encoded)).loadEngine();
       chain = new ScopedChain(scope, engine.getRevision(), this::receiveBatch);
       assertEqualsProjection();
     }

@@ -7,6 +7,7 @@ import io.revmirror.engine.codec.MalformedDataException;
 /**
  * Asks a node or a mirror for one chunk. The reply is {@link ChunkReply} or {@link ChunkRedirect}.
  *
+ * @param chunkId see {@code SnapshotManifest.getChunkId}
  * @param startTimeMillis when the download began. A node serves the oldest download first.
  * @param allowLeader whether the leader should serve the request because no follower can. Otherwise
  *     it answers {@code PRECONDITION_FAILED}.
@@ -15,7 +16,7 @@ import io.revmirror.engine.codec.MalformedDataException;
  */
 public record ChunkRequest(
     long snapshotRevision,
-    int chunkIndex,
+    int chunkId,
     long startTimeMillis,
     boolean allowLeader,
     int peerPort,
@@ -39,7 +40,7 @@ public record ChunkRequest(
 
   @Override
   public void writeTo(ByteWriter writer) {
-    writer.writeVarLong(snapshotRevision).writeVarInt(chunkIndex).writeVarLong(startTimeMillis);
+    writer.writeVarLong(snapshotRevision).writeVarInt(chunkId).writeVarLong(startTimeMillis);
     writer.writeBoolean(allowLeader).writeVarInt(peerPort).writeBoolean(allowRedirect);
   }
 }

@@ -83,12 +83,12 @@ final class ChunkFetcher {
     ChunkRequest request =
         new ChunkRequest(
             manifest.revision(),
-            manifest.getSourceIndex(chunkIndex),
+            manifest.getChunkId(chunkIndex),
             startTimeMillis,
             !nodes.hasFollower(),
             peerPort,
             allowRedirect);
-    nodes.requestChunk(request, (node, reply) -> onNodeReply(request, node, reply));
+    nodes.requestChunk(request, (node, reply) -> onNodeReply(chunkIndex, request, node, reply));
   }
 
   private void deliverChunk(FetchedChunk chunk) {
@@ -98,8 +98,7 @@ final class ChunkFetcher {
     }
   }
 
-  private void onNodeReply(ChunkRequest request, Endpoint node, Message reply) {
-    int chunkIndex = manifest.findChunkIndex(request.chunkIndex());
+  private void onNodeReply(int chunkIndex, ChunkRequest request, Endpoint node, Message reply) {
     switch (reply) {
       case ChunkReply chunk ->
           deliverChunk(new FetchedChunk(chunkIndex, chunk.bytes(), () -> nodes.excludeNode(node)));

@@ -118,7 +118,7 @@ final class NodeSources {
    */
   private Source selectSource(ChunkRequest request) {
     List<Source> candidates = findSources(request.allowLeader());
-    Source assigned = candidates.get(request.chunkIndex() % candidates.size());
+    Source assigned = candidates.get(request.chunkId() % candidates.size());
     Source leastBusy =
         Collections.min(candidates, Comparator.comparingInt(source -> source.pendingChunkCount));
     return request.allowRedirect() || assigned.pendingChunkCount == leastBusy.pendingChunkCount

@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 final class PeerTracker {
   private static final int MAX_HOLDER_COUNT = 64;
 
-  private record ChunkKey(long snapshotRevision, int chunkIndex) {}
+  private record ChunkKey(long snapshotRevision, int chunkId) {}
 
   private record Holder(Endpoint endpoint, long requestNanos) {}
 
@@ -82,6 +82,6 @@ final class PeerTracker {
   }
 
   private static ChunkKey getKey(ChunkRequest request) {
-    return new ChunkKey(request.snapshotRevision(), request.chunkIndex());
+    return new ChunkKey(request.snapshotRevision(), request.chunkId());
   }
 }

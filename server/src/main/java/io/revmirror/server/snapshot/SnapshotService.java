@@ -209,6 +209,9 @@ public final class SnapshotService {
       manifest = checkpoint.layout().selectScope(scope);
     } else if (!connection.getWireVersion().isAtLeast(WireVersion.V0_6_0)) {
       manifest = manifest.withoutKeyspaceTable();
+    } else if (!isForNode && !request.includesLeases()) {
+      // Only what becomes a checkpoint, by an install or a restore, serves partial mirrors.
+      manifest = manifest.withoutLocalCopies();
     }
     holds.renewHold(manifest.revision());
     if (request.includesLeases()) {
@@ -282,24 +285,12 @@ public final class SnapshotService {
   private @Nullable Checkpoint findCheckpointOrReply(QueuedChunkRequest queued) {
     ChunkRequest request = queued.request();
     Checkpoint checkpoint = store.findByRevision(request.snapshotRevision());
-    if (checkpoint == null || request.chunkIndex() >= checkpoint.getManifest().getChunkCount()) {
+    if (checkpoint == null || findChunkIndex(checkpoint, queued) < 0) {
       queued.sendReply(
           new Failure(
               ErrorCode.SNAPSHOT_UNAVAILABLE,
-              "this node has no chunk "
-                  + request.chunkIndex()
-                  + " of revision "
-                  + request.snapshotRevision()));
-      return null;
-    }
-    Identity identity = queued.connection().getIdentity();
-    if (!identity.canReadAll()
-        && !identity.canReadScope(checkpoint.layout().getChunkScope(request.chunkIndex()))) {
-      queued.sendReply(
-          new Failure(
-              ErrorCode.PERMISSION_DENIED,
-              "chunk %d is outside the key prefixes %s of '%s'"
-                  .formatted(request.chunkIndex(), identity.keyPrefixes(), identity.name())));
+              "this node has no chunk %d of revision %d that the certificate may read"
+                  .formatted(request.chunkId(), request.snapshotRevision())));
       return null;
     }
     if (isLastResort() && !request.allowLeader()) {
@@ -321,6 +312,11 @@ public final class SnapshotService {
     return checkpoint;
   }
 
+  private static int findChunkIndex(Checkpoint checkpoint, QueuedChunkRequest queued) {
+    Identity requester = queued.connection().getIdentity();
+    return checkpoint.layout().findChunkIndex(queued.request().chunkId(), requester::canReadScope);
+  }
+
   private int serveRequest(QueuedChunkRequest queued) {
     Checkpoint checkpoint = findCheckpointOrReply(queued);
     if (checkpoint == null) {
@@ -330,7 +326,7 @@ public final class SnapshotService {
     if (requester != null) {
       peerTracker.addHolder(queued.request(), requester);
     }
-    int chunkIndex = queued.request().chunkIndex();
+    int chunkIndex = findChunkIndex(checkpoint, queued);
     DiskTasks.handleResult(
         DiskTasks.submitTask(readers, () -> checkpoint.file().readChunk(chunkIndex)),
         loop,
@@ -344,7 +340,7 @@ public final class SnapshotService {
           queued.sendReply(
               new Failure(
                   ErrorCode.SNAPSHOT_UNAVAILABLE,
-                  "chunk " + chunkIndex + " is unreadable on this node"));
+                  "chunk " + queued.request().chunkId() + " is unreadable on this node"));
           queue.finishRead();
         });
     return checkpoint.getManifest().chunks().get(chunkIndex).compressedBytes();

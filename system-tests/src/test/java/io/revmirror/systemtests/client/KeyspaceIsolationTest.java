@@ -57,6 +57,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -213,14 +214,28 @@ class KeyspaceIsolationTest {
                     .containsExactly(0, 1));
   }
 
-  /** The snapshot has rows between and after the keyspaces, and rows and an index in each. */
-  private static void assertServesOnlyChunksOf(SnapshotManifest manifest, RpcConnection source) {
-    for (int index = 0; index < 6; index++) {
-      ChunkRequest request = new ChunkRequest(manifest.revision(), index, 0, true, 0, false);
-      assertThat(findErrorCode(source, request))
-          .as("chunk %d", index)
-          .isEqualTo(manifest.findChunkIndex(index) < 0 ? ErrorCode.PERMISSION_DENIED : null);
-    }
+  /** Every other request, by index or by id, gets the answer for a chunk that does not exist. */
+  private void assertServesOnlyChunksOf(SnapshotManifest selection, RpcConnection source) {
+    List<Integer> ownIds = selection.keyspaceTable().chunkIds();
+    List<Integer> otherIds = new ArrayList<>(readCheckpointChunkIds());
+    // The snapshot has rows between and after the keyspaces, and rows and an index in each.
+    assertThat(otherIds).hasSize(8).containsAll(ownIds);
+    otherIds.removeAll(ownIds);
+    otherIds.addAll(List.of(0, 1, 2, 3, 4, 5, 6, 7, 8, Integer.MAX_VALUE));
+    IntFunction<ErrorCode> requester =
+        id -> findErrorCode(source, new ChunkRequest(selection.revision(), id, 0, true, 0, false));
+
+    assertThat(otherIds).map(requester::apply).containsOnly(ErrorCode.SNAPSHOT_UNAVAILABLE);
+    assertThat(requester.apply(ownIds.getFirst())).isNull();
+  }
+
+  private List<Integer> readCheckpointChunkIds() {
+    InterceptedEnvironment environment = addResource(new InterceptedEnvironment(adminTls));
+    RpcConnection connection =
+        connect(environment, cluster.getEndpoints().getFirst(), Hello.forClient(null, ""));
+    Message reply =
+        call(connection, new ManifestRequest(0, 0, Scope.ALL, /* includesLeases= */ true));
+    return SnapshotManifest.decode(((ManifestReply) reply).bytes()).keyspaceTable().chunkIds();
   }
 
   private Mirror startFullPeer() {
@@ -235,7 +250,7 @@ class KeyspaceIsolationTest {
   private RpcConnection connectToFullPeer(SnapshotManifest manifest) {
     startFullPeer();
     ChunkRequest request =
-        new ChunkRequest(manifest.revision(), manifest.getSourceIndex(0), 0, true, 1, true);
+        new ChunkRequest(manifest.revision(), manifest.getChunkId(0), 0, true, 1, true);
     Endpoint peer =
         cluster.getEndpoints().stream()
             .map(node -> call(connectToNode(node), request))
@@ -244,18 +259,20 @@ class KeyspaceIsolationTest {
             .findAny()
             .orElseThrow();
     return connect(
+        appEnvironment,
         peer,
         new Hello(Hello.MIRROR_PROTOCOL_VERSION, Hello.Kind.MIRROR, manifest.clusterId(), 0, ""));
   }
 
   private RpcConnection connectToNode(Endpoint node) {
-    return connect(node, Hello.forClient(null, ""));
+    return connect(appEnvironment, node, Hello.forClient(null, ""));
   }
 
-  private RpcConnection connect(Endpoint endpoint, Hello hello) {
+  private static RpcConnection connect(
+      InterceptedEnvironment environment, Endpoint endpoint, Hello hello) {
     return RpcConnection.connect(
-            appEnvironment.getNetwork(),
-            appEnvironment.createEventLoop("raw-client"),
+            environment.getNetwork(),
+            environment.createEventLoop("raw-client"),
             endpoint,
             hello,
             TIMEOUT.toNanos(),

@@ -11,6 +11,8 @@ import io.revmirror.client.Row;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.View;
 import io.revmirror.client.internal.Futures;
+import io.revmirror.engine.model.Scope;
+import io.revmirror.engine.snapshot.SnapshotManifest;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.rpc.RpcConnection;
@@ -20,6 +22,8 @@ import io.revmirror.protocol.security.Identity;
 import io.revmirror.protocol.security.Role;
 import io.revmirror.protocol.snapshot.ChunkReply;
 import io.revmirror.protocol.snapshot.ChunkRequest;
+import io.revmirror.protocol.snapshot.ManifestReply;
+import io.revmirror.protocol.snapshot.ManifestRequest;
 import io.revmirror.testkit.ApplicationThread;
 import io.revmirror.testkit.Machine;
 import io.revmirror.testkit.SimulatedProcess;
@@ -205,14 +209,13 @@ class PartialMirrorSyncTest extends RecoveryFixture {
     connectMirror(machine, List.of("b/"));
     connectMirror(fullMachine, List.of());
 
-    assertThat(requestChunks(machine, List.of()))
-        .containsExactly("SNAPSHOT_UNAVAILABLE", "chunk", "SNAPSHOT_UNAVAILABLE");
-    assertThat(requestChunks(machine, List.of("a/")))
-        .containsExactly("SNAPSHOT_UNAVAILABLE", "PERMISSION_DENIED", "SNAPSHOT_UNAVAILABLE");
+    String refusal = "SNAPSHOT_UNAVAILABLE";
+    assertThat(requestChunks(machine, List.of())).containsExactly(refusal, "chunk", refusal);
+    assertThat(requestChunks(machine, List.of("a/"))).containsOnly(refusal);
     assertThat(requestChunks(fullMachine, List.of())).containsOnly("chunk");
     assertThat(requestChunks(fullMachine, List.of("b/", "c/")))
-        .containsExactly("PERMISSION_DENIED", "chunk", "PERMISSION_DENIED");
-    assertThat(requestChunks(fullMachine, List.of("b/1"))).containsOnly("PERMISSION_DENIED");
+        .containsExactly(refusal, "chunk", refusal);
+    assertThat(requestChunks(fullMachine, List.of("b/1"))).containsOnly(refusal);
   }
 
   /** Returns the answer to a request for each chunk, from an identity with {@code keyPrefixes}. */
@@ -233,8 +236,8 @@ class PartialMirrorSyncTest extends RecoveryFixture {
                 TIMEOUT.toNanos(),
                 RpcListener.NONE));
     List<String> answers = new ArrayList<>();
-    for (int index = 0; index < 3; index++) {
-      ChunkRequest request = new ChunkRequest(snapshotRevision, index, 0, true, 0, false);
+    for (int chunkId : readChunkIds()) {
+      ChunkRequest request = new ChunkRequest(snapshotRevision, chunkId, 0, true, 0, false);
       answers.add(
           waitForResult(
               connection
@@ -246,6 +249,25 @@ class PartialMirrorSyncTest extends RecoveryFixture {
                               : ((RpcException) Futures.unwrapFailure(failure)).getCode().name())));
     }
     return answers;
+  }
+
+  private List<Integer> readChunkIds() {
+    SimulatedProcess process =
+        new Machine("reader" + fleet.network.getMachines().size(), fleet.scheduler, fleet.network)
+            .startProcess();
+    RpcConnection connection =
+        waitForResult(
+            RpcConnection.connect(
+                process.getNetwork(),
+                process.createEventLoop("reader"),
+                fleet.getEndpoints().getFirst(),
+                Hello.forClient(null, ""),
+                TIMEOUT.toNanos(),
+                RpcListener.NONE));
+    ManifestRequest request = new ManifestRequest(snapshotRevision, 0, Scope.ALL);
+    ManifestReply reply =
+        waitForResult(connection.call(request, ManifestReply.class, TIMEOUT.toNanos()));
+    return SnapshotManifest.decode(reply.bytes()).keyspaceTable().chunkIds();
   }
 
   private Mirror connectMirror(Machine host, List<String> keyspaces) {

@@ -51,7 +51,7 @@ final class RepeatedSnapshotEnvironment extends ForwardingEnvironment {
       case ChunkRequest request ->
           new ChunkRequest(
               request.snapshotRevision(),
-              request.chunkIndex() % storedChunkCount,
+              request.chunkId() % storedChunkCount,
               request.startTimeMillis(),
               request.allowLeader(),
               request.peerPort(),

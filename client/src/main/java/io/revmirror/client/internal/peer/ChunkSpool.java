@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.revmirror.engine.disk.Disk;
 import io.revmirror.engine.disk.DiskFile;
-import io.revmirror.engine.model.Scope;
 import io.revmirror.engine.snapshot.ChunkLayout;
 import io.revmirror.engine.snapshot.SnapshotManifest;
+import io.revmirror.protocol.security.Identity;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -37,9 +37,9 @@ final class ChunkSpool implements Closeable {
     return manifest;
   }
 
-  /** Returns what a requester must be allowed to read. */
-  Scope getChunkScope(int chunkIndex) {
-    return layout.getChunkScope(chunkIndex);
+  /** Returns -1 unless the manifest lists the chunk and {@code requester} may read it. */
+  int findChunkIndex(int chunkId, Identity requester) {
+    return layout.findChunkIndex(chunkId, requester::canReadScope);
   }
 
   int getChunkBytes(int chunkIndex) {

@@ -86,7 +86,8 @@ final class SpoolService {
   }
 
   void handleRequest(Connection connection, long requestId, UUID clusterId, ChunkRequest request) {
-    int chunkIndex = spool == null ? -1 : spool.getManifest().findChunkIndex(request.chunkIndex());
+    int chunkIndex =
+        spool == null ? -1 : spool.findChunkIndex(request.chunkId(), connection.getIdentity());
     PendingRequest pending = new PendingRequest(connection, requestId, chunkIndex);
     if (spool == null
         || chunkIndex < 0
@@ -94,12 +95,8 @@ final class SpoolService {
         || !spool.getManifest().clusterId().equals(clusterId)) {
       pending.sendFailure(
           ErrorCode.SNAPSHOT_UNAVAILABLE,
-          "this mirror has no chunk %d of the snapshot of revision %d"
-              .formatted(request.chunkIndex(), request.snapshotRevision()));
-    } else if (!connection.getIdentity().canReadScope(spool.getChunkScope(chunkIndex))) {
-      pending.sendFailure(
-          ErrorCode.PERMISSION_DENIED,
-          "chunk " + request.chunkIndex() + " is outside the key prefixes of the certificate");
+          "this mirror has no chunk %d of the snapshot of revision %d that the certificate may read"
+              .formatted(request.chunkId(), request.snapshotRevision()));
     } else if (waitingRequests.size() + readyRequests.size() + activeReadCount
         >= MAX_PENDING_REQUESTS) {
       refuseAsNotReady(pending);
