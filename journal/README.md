@@ -113,6 +113,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [reload-storm](reload-storm.md): Followers refer loading mirrors to earlier ones, so that a fleet costs the store about one snapshot.
 - [snapshot-congestion-control](snapshot-congestion-control.md): Snapshots take the bandwidth that commits leave, judged by the delay of pings above their noise.
 - [keyspaces](keyspaces.md): A node derives a keyspace's stream from each batch and its snapshot from the checkpoint, and masks the history hash.
+- [keyspace-disclosure](keyspace-disclosure.md): A certificate with key prefixes no longer learns the size of other data or anything of other indexes; what it still learns concerns its own rows or is a revision.
 - [partial-mirrors](partial-mirrors.md): One wrapper refuses every read outside the keyspaces; a new JVM and wake-ups, not the data, bound its start and CPU use.
 - [mirror-cache](mirror-cache.md): Keep periodic snapshots and a log of batches, so that the cache survives a crash.
 - [client-operations](client-operations.md): Keep both clock reads of a `read`, and request a direct scan's next page early.

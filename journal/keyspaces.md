@@ -11,6 +11,8 @@ from the same checkpoints, and the commit path could not pay for it.
 **A partial mirror's engine is an ordinary engine.** It loads a manifest and applies batches, and knows no keyspace. So the cache directory, listeners and
 the digest check stay one path, and the protocol gains a scope field in four requests instead of new messages.
 
+[keyspace-disclosure](keyspace-disclosure.md) later revised the snapshot's ranks and the entries of dropped indexes.
+
 | Question | Chosen | Rejected, without building it |
 |---|---|---|
 | The digest of a new keyspace | The writer sums only the changes since its creation. The next checkpoint scans the rows once, in its pinned view, and subtracts the sum as of that view. | A scan by the writer stops publication for seconds. Sums in the tree's nodes would serve any prefix, but an update of a value, which touches no tree today, would copy a path. |
@@ -85,4 +87,4 @@ Reading the next log extent while slicing the current one was tried for a cold m
   Only a test through the command found it.
 - The first version summed a probe's digests on the core loop, where a client with 1,024 prefixes could repeat that. The client's loop now does it.
 - The profile showed the core loop summing the sizes of all chunks on each tick, 2% of a core at 20 million rows. `ChunkLayout` now keeps the sum.
-- The capture test found one name from outside the scope: a `UNIQUE_VIOLATION` names the wider unique index, as it does for any limited writer. It names no other row, and stays.
+- The capture test found one name from outside the scope: a `UNIQUE_VIOLATION` names the wider unique index, as it does for any limited writer. It has since been [removed](keyspace-disclosure.md).

@@ -25,7 +25,7 @@ The wrapper cannot protect an answer that is derived from the *catalog*, which i
 | A bulk job | It assumes a unique index | Reading the catalog from a node would bring in the build positions of other indexes, which are keys of other rows. |
 | Schemas | `OUT_OF_SCOPE` | The stream has no prefix entries. |
 
-Typed reads still skip the checks that concern an index outside the scope, so a partial mirror can decode a row that a full one rejects as misspelled. The guarantees list that limit.
+Typed reads at first skipped the checks that concern an index outside the scope, so a partial mirror could decode a row that a full one rejects. They now [refuse it](keyspace-disclosure.md#typed-reads).
 
 ## Following
 

@@ -335,6 +335,25 @@ class AccessControlTest {
   }
 
   @Test
+  void etcdRefusalDoesNotNameAWiderIndex() throws Exception {
+    ManagedChannel channel = openChannel(issueCertificate("tenant", Role.WRITER, "badges/eu/"));
+    PutRequest put =
+        PutRequest.newBuilder()
+            .setKey(ByteString.copyFromUtf8("badges/eu/1"))
+            .setValue(ByteString.copyFromUtf8("not JSON"))
+            .build();
+    try (StoreClient admin = connectClient(adminTls)) {
+      admin.createIndex(IndexSpec.of("by_holder", "badges/", IndexField.ofJson("/holder")));
+      admin.waitForIndex("by_holder", TIMEOUT);
+
+      assertThatThrownBy(() -> KVGrpc.newBlockingStub(channel).put(put))
+          .hasMessageContaining("index (name withheld) cannot interpret key badges/eu/1");
+    } finally {
+      channel.shutdownNow();
+    }
+  }
+
+  @Test
   void importChecksNamesAgainstAnIndexWiderThanItsPrefix() throws Exception {
     TlsConfig writerTls = issueCertificate("importer", Role.WRITER, "grants/eu/");
     Path file = Files.writeString(directory.resolve("grants.csv"), "id,User\n17,ann\n");

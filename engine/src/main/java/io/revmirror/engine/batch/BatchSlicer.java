@@ -4,6 +4,7 @@ import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexTrees;
 import io.revmirror.engine.model.Scope;
+import io.revmirror.engine.model.WiderIndexMarker;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -14,23 +15,30 @@ import org.jspecify.annotations.Nullable;
  * Immutable.
  */
 public final class BatchSlicer {
-  public static final BatchSlicer EMPTY = new BatchSlicer(IndexCatalog.EMPTY, Scope.NONE);
+  public static final BatchSlicer EMPTY = new BatchSlicer(IndexCatalog.EMPTY, Scope.NONE, Map.of());
 
-  /** The keyspace of an index drop. Its change has only an id, so any mirror may hold the index. */
-  static final int EVERY_KEYSPACE = -2;
+  /**
+   * Which mirrors an index concerns.
+   *
+   * @param keyspaceIndex the keyspace that it lies inside, or {@link Scope#NOT_FOUND}
+   */
+  record IndexExtent(byte[] keyPrefix, boolean needsMarker, int keyspaceIndex) {
+    private IndexExtent withKeyspaces(Scope keyspaces) {
+      return new IndexExtent(keyPrefix, needsMarker, keyspaces.findPrefixOf(keyPrefix));
+    }
+  }
 
   private final IndexCatalog catalog;
   private final Scope keyspaces;
 
-  /** For each index, the keyspace that it lies inside, or {@link Scope#NOT_FOUND}. */
-  private final Map<Integer, Integer> keyspacesByIndexId = new HashMap<>();
+  /** Includes the indexes of earlier catalogs, because their batches do not name their prefixes. */
+  private final Map<Integer, IndexExtent> extentsByIndexId;
 
-  private BatchSlicer(IndexCatalog catalog, Scope keyspaces) {
+  private BatchSlicer(
+      IndexCatalog catalog, Scope keyspaces, Map<Integer, IndexExtent> extentsByIndexId) {
     this.catalog = catalog;
     this.keyspaces = keyspaces;
-    for (IndexDefinition index : catalog.definitions()) {
-      keyspacesByIndexId.put(index.id(), keyspaces.findPrefixOf(index.spec().keyPrefix()));
-    }
+    this.extentsByIndexId = extentsByIndexId;
   }
 
   /** Returns a slicer with the same {@link #getKeyspaces} object, unless they have changed. */
@@ -43,7 +51,19 @@ public final class BatchSlicer {
         newCatalog.prefixes() == catalog.prefixes()
             ? keyspaces
             : newCatalog.prefixes().getKeyspaces();
-    return new BatchSlicer(newCatalog, newKeyspaces.equals(keyspaces) ? keyspaces : newKeyspaces);
+    boolean hasSameKeyspaces = newKeyspaces.equals(keyspaces);
+    if (hasSameKeyspaces
+        && newCatalog.definitions().stream().allMatch(index -> findExtent(index.id()) != null)) {
+      return new BatchSlicer(newCatalog, keyspaces, extentsByIndexId);
+    }
+    Map<Integer, IndexExtent> extents = new HashMap<>(extentsByIndexId);
+    for (IndexDefinition index : newCatalog.definitions()) {
+      boolean needsMarker = WiderIndexMarker.isNeededFor(index.spec());
+      extents.put(
+          index.id(), new IndexExtent(index.spec().keyPrefix(), needsMarker, Scope.NOT_FOUND));
+    }
+    extents.replaceAll((_, extent) -> extent.withKeyspaces(newKeyspaces));
+    return new BatchSlicer(newCatalog, hasSameKeyspaces ? keyspaces : newKeyspaces, extents);
   }
 
   public Scope getKeyspaces() {
@@ -57,42 +77,32 @@ public final class BatchSlicer {
    * @param scope each of its prefixes must be one of {@link #getKeyspaces}
    */
   public @Nullable ChangeBatch projectBatch(ChangeBatch batch, Scope scope) {
+    return getSlices(batch).getProjection(scope);
+  }
+
+  /**
+   * Returns whether {@code batch} changes an index that was dropped before the first catalog of
+   * this slicer. Its projections omit those changes, so a replica cannot apply them.
+   */
+  public boolean hasUnknownIndex(ChangeBatch batch) {
+    return getSlices(batch).hasUnknownIndex();
+  }
+
+  BatchSlicer withIndex(IndexDefinition index) {
+    return findExtent(index.id()) != null ? this : withCatalog(catalog.withIndex(index));
+  }
+
+  /** Takes any id of {@link IndexTrees}. */
+  @Nullable IndexExtent findExtent(int treeId) {
+    return extentsByIndexId.get(IndexTrees.getIndexId(treeId));
+  }
+
+  private BatchSlices getSlices(ChangeBatch batch) {
     BatchSlices slices = batch.cachedSlices;
     if (slices == null || !slices.hasKeyspaces(keyspaces)) {
       slices = new BatchSlices(batch, this);
       batch.cachedSlices = slices;
     }
-    return slices.getProjection(scope);
-  }
-
-  BatchSlicer withIndex(IndexDefinition index) {
-    return keyspacesByIndexId.containsKey(index.id())
-        ? this
-        : withCatalog(catalog.withIndex(index));
-  }
-
-  /** Returns the index of the keyspace whose mirrors need the current change of {@code cursor}. */
-  int findKeyspace(ChangeCursor cursor) {
-    return switch (cursor.getType()) {
-      case PUT_ROW, DELETE_ROW -> findKeyspaceOfRow(cursor);
-      case ADD_INDEX_ENTRY, REMOVE_INDEX_ENTRY -> findKeyspaceOfEntry(cursor);
-      case PUT_INDEX -> keyspaces.findPrefixOf(cursor.getIndexDefinition().spec().keyPrefix());
-      case DROP_INDEX -> EVERY_KEYSPACE;
-      case DELETE_ABSENT_KEY, DELETE_ABSENT_RANGE, ETCD_DELETION, PUT_PREFIX_ENTRY, LEASE_CHANGE ->
-          Scope.NOT_FOUND;
-    };
-  }
-
-  private int findKeyspaceOfRow(ChangeCursor cursor) {
-    return keyspaces.findPrefixOf(cursor.getBuffer(), cursor.getKeyOffset(), cursor.getKeyLength());
-  }
-
-  /**
-   * An index that has been dropped since may have been inside a keyspace, so its entries follow
-   * their rows. They are derived from those alone, and a mirror without the index ignores them.
-   */
-  private int findKeyspaceOfEntry(ChangeCursor cursor) {
-    Integer keyspaceIndex = keyspacesByIndexId.get(IndexTrees.getIndexId(cursor.getIndexId()));
-    return keyspaceIndex != null ? keyspaceIndex : findKeyspaceOfRow(cursor);
+    return slices;
   }
 }

@@ -1,11 +1,17 @@
 package io.revmirror.engine.batch;
 
-import static io.revmirror.engine.batch.BatchSlicer.EVERY_KEYSPACE;
-
+import io.revmirror.engine.batch.BatchSlicer.IndexExtent;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.model.HistoryHashMask;
+import io.revmirror.engine.model.IndexDefinition;
+import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.engine.model.IndexState;
+import io.revmirror.engine.model.IndexTrees;
+import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.Scope;
 import io.revmirror.engine.model.TransactionId;
+import io.revmirror.engine.model.WiderIndexMarker;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -22,6 +28,8 @@ final class BatchSlices {
   /** Beyond this multiple of the batch's size, further projections are encoded for each caller. */
   private static final int MAX_CACHED_SIZE_RATIO = 2;
 
+  private static final byte[] NO_BYTES = {};
+
   // The fields of a slice in the array.
   private static final int COMMIT_INDEX = 0;
   private static final int KEYSPACE_INDEX = 1;
@@ -29,13 +37,20 @@ final class BatchSlices {
   private static final int END_OFFSET = 3;
   private static final int FIELD_COUNT = 4;
 
+  /**
+   * The drop of an index or the marker of a wider one. It may concern several keyspaces, and does
+   * not entitle their mirrors to the transaction id and author of its commit.
+   */
+  private record Notice(int commitIndex, BitSet keyspaceIndexes, byte[] change) {}
+
   private final ChangeBatch batch;
+  private final List<Notice> notices = new ArrayList<>();
   private final Scope keyspaces;
   private final BitSet changedKeyspaces = new BitSet();
   private final Map<BitSet, ChangeBatch> projectionsByKeyspaces = new HashMap<>();
   private int[] slices = new int[8 * FIELD_COUNT];
   private int slicesEnd;
-  private boolean dropsIndex;
+  private boolean hasUnknownIndex;
   private long cachedBytes;
 
   BatchSlices(ChangeBatch batch, BatchSlicer baseSlicer) {
@@ -48,7 +63,7 @@ final class BatchSlices {
         if (cursor.getType() == ChangeType.PUT_INDEX) {
           slicer = slicer.withIndex(cursor.getIndexDefinition());
         }
-        addChange(commitIndex, slicer.findKeyspace(cursor), start, cursor.getOffset());
+        addChange(commitIndex, cursor, start, slicer);
       }
     }
   }
@@ -56,6 +71,10 @@ final class BatchSlices {
   @SuppressWarnings("ReferenceEquality") // See BatchSlicer.withCatalog.
   boolean hasKeyspaces(Scope expected) {
     return keyspaces == expected;
+  }
+
+  boolean hasUnknownIndex() {
+    return hasUnknownIndex;
   }
 
   @Nullable ChangeBatch getProjection(Scope scope) {
@@ -68,10 +87,7 @@ final class BatchSlices {
         selected.set(index);
       }
     }
-    if (selected == null) {
-      return dropsIndex ? getProjection(new BitSet()) : null;
-    }
-    return getProjection(selected);
+    return selected == null ? null : getProjection(selected);
   }
 
   private synchronized ChangeBatch getProjection(BitSet selected) {
@@ -86,7 +102,68 @@ final class BatchSlices {
     return projection;
   }
 
-  private void addChange(int commitIndex, int keyspaceIndex, int startOffset, int endOffset) {
+  private void addChange(
+      int commitIndex, ChangeCursor cursor, int startOffset, BatchSlicer slicer) {
+    int keyspaceIndex =
+        switch (cursor.getType()) {
+          case PUT_ROW, DELETE_ROW ->
+              keyspaces.findPrefixOf(
+                  cursor.getBuffer(), cursor.getKeyOffset(), cursor.getKeyLength());
+          case ADD_INDEX_ENTRY, REMOVE_INDEX_ENTRY -> {
+            IndexExtent extent = slicer.findExtent(cursor.getIndexId());
+            hasUnknownIndex |= extent == null;
+            yield extent == null ? Scope.NOT_FOUND : extent.keyspaceIndex();
+          }
+          case PUT_INDEX -> {
+            addMarker(commitIndex, cursor.getIndexDefinition());
+            yield keyspaces.findPrefixOf(cursor.getIndexDefinition().spec().keyPrefix());
+          }
+          case DROP_INDEX -> {
+            addDrop(commitIndex, cursor.getIndexId(), slicer.findExtent(cursor.getIndexId()));
+            yield Scope.NOT_FOUND;
+          }
+          case DELETE_ABSENT_KEY,
+              DELETE_ABSENT_RANGE,
+              ETCD_DELETION,
+              PUT_PREFIX_ENTRY,
+              LEASE_CHANGE ->
+              Scope.NOT_FOUND;
+        };
+    addSlice(commitIndex, keyspaceIndex, startOffset, cursor.getOffset());
+  }
+
+  /** Skips the steps of a build, whose number would disclose that of the rows. */
+  private void addMarker(int commitIndex, IndexDefinition index) {
+    IndexSpec spec = index.spec();
+    boolean isCreation =
+        index.state() == IndexState.BUILDING
+            && Arrays.equals(index.backfillCursor(), spec.keyPrefix());
+    if (isCreation && !keyspaces.containsIndex(spec) && WiderIndexMarker.isNeededFor(spec)) {
+      ByteWriter change = new ByteWriter().writeEnum(ChangeType.PUT_INDEX);
+      WiderIndexMarker.createMarker(index).writeTo(change);
+      addNotice(commitIndex, spec.keyPrefix(), change);
+    }
+  }
+
+  private void addDrop(int commitIndex, int treeId, @Nullable IndexExtent extent) {
+    if (extent == null) {
+      hasUnknownIndex = true;
+    } else if (extent.keyspaceIndex() != Scope.NOT_FOUND
+        || (extent.needsMarker() && !IndexTrees.isNullTreeId(treeId))) {
+      addNotice(
+          commitIndex,
+          extent.keyPrefix(),
+          new ByteWriter().writeEnum(ChangeType.DROP_INDEX).writeVarInt(treeId));
+    }
+  }
+
+  private void addNotice(int commitIndex, byte[] keyPrefix, ByteWriter change) {
+    BitSet keyspaceIndexes = keyspaces.findOverlappingPrefixes(keyPrefix);
+    notices.add(new Notice(commitIndex, keyspaceIndexes, change.toByteArray()));
+    changedKeyspaces.or(keyspaceIndexes);
+  }
+
+  private void addSlice(int commitIndex, int keyspaceIndex, int startOffset, int endOffset) {
     if (keyspaceIndex == Scope.NOT_FOUND) {
       return;
     }
@@ -106,11 +183,7 @@ final class BatchSlices {
     slices[slicesEnd + START_OFFSET] = startOffset;
     slices[slicesEnd + END_OFFSET] = endOffset;
     slicesEnd += FIELD_COUNT;
-    if (keyspaceIndex == EVERY_KEYSPACE) {
-      dropsIndex = true;
-    } else {
-      changedKeyspaces.set(keyspaceIndex);
-    }
+    changedKeyspaces.set(keyspaceIndex);
   }
 
   private ChangeBatch encodeProjection(BitSet selected) {
@@ -129,17 +202,19 @@ final class BatchSlices {
     for (int commitIndex = 0; cursor.nextCommit(); commitIndex++) {
       int firstSlice = slice;
       int changeBytes = 0;
-      boolean isInScope = false;
       while (slice < slicesEnd && slices[slice + COMMIT_INDEX] == commitIndex) {
         if (isSelected(slice, selected)) {
           changeBytes += slices[slice + END_OFFSET] - slices[slice + START_OFFSET];
-          isInScope |= slices[slice + KEYSPACE_INDEX] != EVERY_KEYSPACE;
         }
         slice += FIELD_COUNT;
       }
+      boolean isInScope = changeBytes > 0;
+      byte[] noticeBytes = encodeNotices(commitIndex, selected);
+      changeBytes += noticeBytes.length;
       if (changeBytes > 0) {
         writer.writeVarLong(cursor.getRevision() - previousRevision - 1).writeInt(changeBytes);
         (isInScope ? cursor.getTransactionId() : TransactionId.NONE).writeTo(writer);
+        writer.writeRaw(noticeBytes);
         copySlices(firstSlice, slice, selected, writer);
         if (!authors.isEmpty()) {
           origins.addCommit(isInScope ? authors.get(commitIndex) : CommitAuthor.STORE);
@@ -153,6 +228,17 @@ final class BatchSlices {
     return ScopedBatches.finishBatch(writer);
   }
 
+  /** They precede the slices, because a commit drops an index before it creates a replacement. */
+  private byte[] encodeNotices(int commitIndex, BitSet selected) {
+    byte[] bytes = NO_BYTES;
+    for (Notice notice : notices) {
+      if (notice.commitIndex() == commitIndex && notice.keyspaceIndexes().intersects(selected)) {
+        bytes = Keys.concat(bytes, notice.change());
+      }
+    }
+    return bytes;
+  }
+
   private void copySlices(int firstSlice, int endSlice, BitSet selected, ByteWriter writer) {
     for (int slice = firstSlice; slice < endSlice; slice += FIELD_COUNT) {
       if (isSelected(slice, selected)) {
@@ -163,7 +249,6 @@ final class BatchSlices {
   }
 
   private boolean isSelected(int slice, BitSet selected) {
-    int keyspaceIndex = slices[slice + KEYSPACE_INDEX];
-    return keyspaceIndex == EVERY_KEYSPACE || selected.get(keyspaceIndex);
+    return selected.get(slices[slice + KEYSPACE_INDEX]);
   }
 }

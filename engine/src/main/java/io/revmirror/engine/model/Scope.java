@@ -6,6 +6,7 @@ import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.codec.MalformedDataException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeSet;
@@ -118,6 +119,17 @@ public final class Scope {
   /** Returns whether every row that the index can cover is in this scope. */
   public boolean containsIndex(IndexSpec spec) {
     return containsKey(spec.keyPrefix());
+  }
+
+  /** Returns the indexes of the prefixes that hold a key with {@code keyPrefix}. */
+  public BitSet findOverlappingPrefixes(byte[] keyPrefix) {
+    BitSet indexes = new BitSet();
+    for (int index = 0; index < prefixes.length; index++) {
+      indexes.set(
+          index,
+          Keys.hasPrefix(keyPrefix, prefixes[index]) || Keys.hasPrefix(prefixes[index], keyPrefix));
+    }
+    return indexes;
   }
 
   /** Returns whether each prefix of {@code other} equals one of this scope. */

@@ -6,6 +6,7 @@ import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.Scope;
+import io.revmirror.engine.model.WiderIndexMarker;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -77,8 +78,9 @@ public final class ChunkLayout {
   }
 
   /**
-   * Returns the manifest of a snapshot that holds only {@code scope}, with the indexes inside it.
-   * It describes nothing else: its history hash is masked, and it has no attachment.
+   * Returns the manifest of a snapshot that holds only {@code scope}, with the indexes inside it
+   * and the markers of wider ones. It describes nothing else: its history hash is masked, and it
+   * has no attachment.
    *
    * @throws IllegalArgumentException unless each of its prefixes is a keyspace of the manifest
    */
@@ -103,17 +105,12 @@ public final class ChunkLayout {
         sourceIndexes.add(index);
       }
     }
-    IndexCatalog catalog = manifest.catalog();
     return new SnapshotManifest(
         manifest.clusterId(),
         manifest.revision(),
         HistoryHashMask.maskHash(manifest.historyHash()),
         sections.stream().mapToLong(KeyspaceTable.Section::digest).sum(),
-        new IndexCatalog(
-            catalog.definitions().stream()
-                .filter(index -> scope.containsIndex(index.spec()))
-                .toList(),
-            catalog.nextIndexId()),
+        selectIndexes(scope),
         sourceIndexes.stream().map(manifest.chunks()::get).toList(),
         new byte[0],
         new KeyspaceTable(
@@ -136,6 +133,19 @@ public final class ChunkLayout {
   /** Returns the rank from which the index entries of the chunk count their rows. */
   int getBaseRank(int chunkIndex) {
     return manifest.isLocalCopy(chunkIndex) ? getFirstRank(keyspaceIndexes[chunkIndex]) : 0;
+  }
+
+  private IndexCatalog selectIndexes(Scope scope) {
+    IndexCatalog selected = IndexCatalog.EMPTY;
+    for (IndexDefinition index : manifest.catalog().definitions()) {
+      if (scope.containsIndex(index.spec())) {
+        selected = selected.withIndex(index);
+      } else if (WiderIndexMarker.isNeededFor(index.spec())
+          && !scope.findOverlappingPrefixes(index.spec().keyPrefix()).isEmpty()) {
+        selected = selected.withIndex(WiderIndexMarker.createMarker(index));
+      }
+    }
+    return selected;
   }
 
   /** Returns the keyspace that the chunk describes alone, or else {@link Scope#ALL}. */

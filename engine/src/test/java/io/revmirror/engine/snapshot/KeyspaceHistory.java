@@ -13,6 +13,7 @@ import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.PrefixEntry;
 import io.revmirror.engine.model.TransactionId;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -38,10 +39,10 @@ final class KeyspaceHistory {
   private final SplittableRandom random;
   private final NavigableMap<String, String> valuesByKey = new TreeMap<>();
   private final NavigableMap<Integer, String> prefixesByIndexId = new TreeMap<>();
+  private final List<String> createdPrefixes = new ArrayList<>();
   private final Set<String> keyspaces = new HashSet<>();
   private final OriginSection origins = new OriginSection();
   private ChangeBatchBuilder builder = new ChangeBatchBuilder(1, 0);
-  private int nextIndexId = 1;
 
   KeyspaceHistory(long seed) {
     random = new SplittableRandom(seed);
@@ -76,6 +77,11 @@ final class KeyspaceHistory {
     return takeBatch();
   }
 
+  /** Also knows the indexes that have been dropped. */
+  byte[] getIndexPrefix(int treeId) {
+    return Keys.fromString(createdPrefixes.get(IndexTrees.getIndexId(treeId) - 1));
+  }
+
   private ChangeBatch takeBatch() {
     ChangeBatch batch = builder.build(origins.finishSection(1000));
     builder = new ChangeBatchBuilder(batch.getRevision(), batch.getHistoryHash());
@@ -108,13 +114,15 @@ final class KeyspaceHistory {
     }
     boolean isInner = random.nextBoolean();
     String prefix = pickElement(isInner ? INNER_INDEX_PREFIXES : OUTER_INDEX_PREFIXES);
-    int indexId = nextIndexId++;
+    int indexId = createdPrefixes.size() + 1;
     String name = (isInner ? "public" : SECRET) + indexId;
     prefixesByIndexId.put(indexId, prefix);
+    createdPrefixes.add(prefix);
     beginCommit(/* isSecret= */ false);
     IndexSpec spec =
         IndexSpec.of(name, prefix, IndexField.ofJson("/first"), IndexField.ofJson("/second"));
     IndexDefinition index = IndexDefinition.ofReady(indexId, spec);
+    builder.putIndex(IndexDefinition.ofBuilding(indexId, spec, spec.keyPrefix()));
     builder.putIndex(index).putIndex(IndexTrees.describeNullTree(index));
     selectRows(prefix)
         .forEach(

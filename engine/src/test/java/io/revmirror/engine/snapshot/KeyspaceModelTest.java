@@ -22,12 +22,16 @@ import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.PrefixEntry;
 import io.revmirror.engine.model.Scope;
 import io.revmirror.engine.model.TransactionId;
+import io.revmirror.engine.model.WiderIndexMarker;
 import io.revmirror.engine.store.OffHeapEngine;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -149,29 +153,33 @@ class KeyspaceModelTest {
         .isSameAs(slicer.projectBatch(batch, Scope.of("a/")));
   }
 
+  /** Most indexes have been dropped by the time that their batches are projected. */
   @Test
-  void projectionOmitsTheEntriesOfAWiderIndex() {
+  void replayHasOnlyTheEntriesOfInnerIndexesAndTheDropsOfOverlappingOnes() {
     KeyspaceHistory history = new KeyspaceHistory(2);
     Scope scope = Scope.of("a/");
-    applyBatch(history.createKeyspaceBatch("a/"));
-    int entryCount = 0;
-    for (int step = 0; step < 200; step++) {
-      ChangeBatch batch = history.createRandomBatch();
-      ChangeBatch projection =
-          slicer.getKeyspaces().hasPrefixes(scope) ? slicer.projectBatch(batch, scope) : null;
-      applyBatch(batch);
+    IntStream.range(0, 200).forEach(_ -> applyBatch(history.createRandomBatch()));
+    if (!slicer.getKeyspaces().hasPrefixes(scope)) {
+      applyBatch(history.createKeyspaceBatch("a/"));
+    }
+    Set<String> entryPrefixes = new HashSet<>();
+    Set<String> dropPrefixes = new HashSet<>();
+    for (ChangeBatch batch : log) {
+      assertThat(slicer.hasUnknownIndex(batch)).isFalse();
+      ChangeBatch projection = slicer.projectBatch(batch, scope);
       ChangeCursor cursor = projection == null ? null : projection.openCursor();
       while (cursor != null && cursor.nextCommit()) {
         while (cursor.nextChange()) {
-          IndexDefinition index = node.getWriterView().getCatalog().findById(cursor.getIndexId());
-          if (cursor.getType() == ChangeType.ADD_INDEX_ENTRY && index != null) {
-            assertThat(scope.containsIndex(index.spec())).isTrue();
-            entryCount++;
+          if (cursor.getType() == ChangeType.ADD_INDEX_ENTRY
+              || cursor.getType() == ChangeType.DROP_INDEX) {
+            (cursor.getType() == ChangeType.DROP_INDEX ? dropPrefixes : entryPrefixes)
+                .add(Keys.toDisplayString(history.getIndexPrefix(cursor.getIndexId())));
           }
         }
       }
     }
-    assertThat(entryCount).isPositive();
+    assertThat(entryPrefixes).containsOnly("a/", "a/1");
+    assertThat(dropPrefixes).containsOnly("", "a", "a/", "a/1");
   }
 
   private static SnapshotManifest selectKeyspaceAfter(int precedingRowCount) {
@@ -246,6 +254,8 @@ class KeyspaceModelTest {
             KeyRange.ALL,
             false,
             (indexKey, row) -> content.add(Keys.toDisplayString(Keys.concat(indexKey, row.key()))));
+      } else if (scope.getPrefixes().stream().anyMatch(index.spec()::coversKey)) {
+        content.add(WiderIndexMarker.createMarker(index));
       }
     }
     return content;
@@ -297,7 +307,14 @@ class KeyspaceModelTest {
 
     private void assertEqualsProjection() {
       EngineView view = engine.getWriterView();
-      assertThat(readContent(view, Scope.ALL))
+      assertThat(view.getRowCount())
+          .isEqualTo(
+              scope.getPrefixes().stream()
+                  .mapToLong(prefix -> view.countRows(KeyRange.ofPrefix(prefix)))
+                  .sum());
+      assertThat(view.getCatalog().definitions())
+          .allMatch(index -> !scope.findOverlappingPrefixes(index.spec().keyPrefix()).isEmpty());
+      assertThat(readContent(view, scope))
           .isEqualTo(contentsByScope.get(scope).get(view.getRevision()));
       assertThat(view.getCatalog().prefixes().entries()).isEmpty();
     }

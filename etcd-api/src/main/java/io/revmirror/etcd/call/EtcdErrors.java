@@ -3,7 +3,9 @@ package io.revmirror.etcd.call;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.revmirror.protocol.Failure;
+import io.revmirror.protocol.security.Identity;
 import io.revmirror.server.consensus.FailureReplies;
+import io.revmirror.server.service.IndexNameFilter;
 import io.revmirror.server.validation.LeaseDraft;
 
 /** gRPC statuses. etcd's clients recognize an error by its exact description. */
@@ -61,6 +63,15 @@ public final class EtcdErrors {
     if (!condition) {
       throw error.asRuntimeException();
     }
+  }
+
+  /** Names no index to an identity with key prefixes, which may be unable to read it. */
+  public static Status fromException(Throwable exception, Identity identity) {
+    Status status = fromException(exception);
+    String description = status.getDescription();
+    return identity.canReadAll() || description == null
+        ? status
+        : status.withDescription(IndexNameFilter.filterNames(description, _ -> false));
   }
 
   public static Status fromException(Throwable exception) {

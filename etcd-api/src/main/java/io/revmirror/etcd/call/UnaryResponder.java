@@ -67,7 +67,7 @@ public final class UnaryResponder {
         .whenComplete(
             (response, exception) -> {
               if (exception != null) {
-                Status status = EtcdErrors.fromException(exception);
+                Status status = EtcdErrors.fromException(exception, caller.identity());
                 if (status.getCode() == Status.Code.PERMISSION_DENIED) {
                   caller.onDenied().run();
                 }

@@ -117,6 +117,19 @@ final class AccessPolicy {
     };
   }
 
+  /** Returns the reply to a commit without the name of an index that the identity cannot read. */
+  Message filterReply(Message reply) {
+    return reply instanceof Failure failure && !identity.canReadAll()
+        ? new Failure(
+            failure.code(), IndexNameFilter.filterNames(failure.message(), this::canReadIndexNamed))
+        : reply;
+  }
+
+  private boolean canReadIndexNamed(String name) {
+    IndexDefinition index = catalogSupplier.get().findByName(name);
+    return index != null && canReadIndex(identity, index);
+  }
+
   private @Nullable Failure checkScope(Scope scope) {
     return identity.canReadScope(scope) ? null : createPrefixDenial(identity);
   }

@@ -282,7 +282,7 @@ final class ClientConnection {
         inFlight.beginRequest(requestId, requestBytes, commit.allowsDelayedReply());
     ObjLongConsumer<Message> receiver =
         (reply, submittedNanos) -> {
-          sender.accept(reply);
+          sender.accept(accessPolicy.filterReply(reply));
           store.recordCommit(reply, startNanos);
           timeline.recordAttempt(sequence, startNanos, submittedNanos, getNanoTime());
         };

@@ -225,7 +225,9 @@ public final class ChangeFeed implements History {
     List<ChangeBatch> scopedBatches = new ArrayList<>();
     if (current.getKeyspaces().hasPrefixes(scope)) {
       ScopedChain chain = new ScopedChain(scope, afterRevision, scopedBatches::add);
-      batches.forEach(batch -> chain.addBatch(batch, current));
+      batches.stream()
+          .takeWhile(batch -> !current.hasUnknownIndex(batch))
+          .forEach(batch -> chain.addBatch(batch, current));
       chain.advanceOutput();
     }
     return scopedBatches;

@@ -4,6 +4,7 @@ import io.revmirror.engine.batch.BatchSlicer;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ScopedChain;
 import io.revmirror.engine.model.Scope;
+import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.commit.MirrorProgress;
 import io.revmirror.protocol.runtime.Connection;
@@ -22,6 +23,7 @@ final class ScopedSubscriber implements BatchSubscriber {
 
   private final Connection connection;
   private final Scope scope;
+  private final boolean isReplica;
   private final @Nullable FrameCompressor compressor;
   private final BooleanSupplier isAuthorized;
   private final Supplier<BatchSlicer> slicerSupplier;
@@ -49,6 +51,7 @@ final class ScopedSubscriber implements BatchSubscriber {
       Supplier<BatchSlicer> slicerSupplier) {
     this.connection = connection;
     this.scope = request.scope();
+    this.isReplica = request.isReplica();
     this.compressor = request.mode() == Subscribe.Mode.COMPRESSED_REPLICA ? compressor : null;
     this.isAuthorized = isAuthorized;
     this.slicerSupplier = slicerSupplier;
@@ -86,6 +89,13 @@ final class ScopedSubscriber implements BatchSubscriber {
     if (failure == null && slicer.getKeyspaces() != checkedKeyspaces) {
       failure = KeyspaceChecks.checkDeclared(scope, slicer.getKeyspaces());
       checkedKeyspaces = slicer.getKeyspaces();
+    }
+    if (failure == null && isReplica && slicer.hasUnknownIndex(batch)) {
+      failure =
+          new Failure(
+              ErrorCode.COMPACTED,
+              "this node can no longer replay revision %d for keyspaces"
+                  .formatted(batch.getRevision()));
     }
     if (failure == null) {
       chain.addBatch(batch, slicer);

@@ -1,5 +1,6 @@
 package io.revmirror.server.storage;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.engine.batch.ChangeBatch;
@@ -177,6 +178,31 @@ class ScopedStreamTest extends StorageTestBase {
     subscription.addDemand(new StreamDemand(25, 0));
 
     assertOnlyFailure(ErrorCode.KEYSPACE_NOT_FOUND);
+  }
+
+  /** The node started after the index was dropped, so it cannot tell whose entries these are. */
+  @Test
+  void entryOfAnUnknownIndexEndsTheStreamOfAReplicaAndIsOmittedForAWatcher() {
+    TestConnection watcher = connection;
+    subscribe(5, Subscribe.Mode.WATCH);
+    connection = node.createConnection();
+    subscribe(5, Subscribe.Mode.REPLICA);
+    byte[] key = Keys.fromString(PREFIX);
+
+    feed.appendBatch(
+        new ChangeBatchBuilder(5, history.getHistoryHash(5))
+            .beginCommit(new TransactionId(SESSION_ID, 1))
+            .putRow(key, new byte[1], 6, 1)
+            .addIndexEntry(9, Keys.fromString("indexKey"), key)
+            .endCommit()
+            .build());
+    scheduler.runForMillis(100);
+
+    assertOnlyFailure(ErrorCode.COMPACTED);
+    assertThat(feed.listRecentBatches(5, 1 << 20, SCOPE)).isEmpty();
+    assertThat(new String(watcher.getSentBatches().getFirst().getBytes(), ISO_8859_1))
+        .contains(PREFIX)
+        .doesNotContain("indexKey");
   }
 
   @Test

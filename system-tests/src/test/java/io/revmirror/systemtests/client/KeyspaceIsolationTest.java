@@ -5,6 +5,7 @@ import static io.revmirror.systemtests.client.ClientFixture.TIMEOUT;
 import static io.revmirror.systemtests.client.ClientFixture.assertFailsWith;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.github.luben.zstd.Zstd;
@@ -137,11 +138,15 @@ class KeyspaceIsolationTest {
         addResource(
             createAppBuilder().keyspaces(KEYSPACE).peerListenAddress("127.0.0.1:0").connect());
     createIndex(secretWriter, IndexSpec.of(SECRET + "-wide", "", IndexField.ofJson("/name")));
-    createIndex(secretWriter, IndexSpec.of("unique", "", IndexField.ofJson("/id")).asUnique());
+    createIndex(
+        secretWriter, IndexSpec.of(SECRET + "-unique", "", IndexField.ofJson("/id")).asUnique());
     writeRows(60);
     secretWriter.put(TEXT, SECRET + "/unique", "{\"id\":\"taken\"}");
     assertFailsWith(
         ErrorCode.UNIQUE_VIOLATION, () -> mirror.put(TEXT, KEYSPACE + "x", "{\"id\":\"taken\"}"));
+    assertFailsWith(ErrorCode.INVALID_VALUE, () -> mirror.put(TEXT, KEYSPACE + "x", "{\"id\":{}}"));
+    assertThatThrownBy(() -> mirror.put(TEXT, KEYSPACE + "x", "{\"name\":{}}"))
+        .hasMessageContaining("index own cannot interpret");
     commitAfterConflict(mirror);
     mirror.put(TEXT, "app/unmirrored", "{}");
     secretWriter.dropIndex(SECRET + "-wide");

@@ -46,6 +46,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -238,6 +239,35 @@ final class PartialMirrorTest {
 
     assertThat(writer.read(view -> view.findKeys(counters.getIndex("by_count"), 0)).value())
         .containsExactly("bulk", "single");
+  }
+
+  @Test
+  void typedReadFailsWhileAWiderIndexMayMissTheRow() {
+    Table<Counter> counters = Table.ofJson("totals/a/", Counter.class);
+    writer.put(TEXT, "totals/a/sparse", "{\"name\":\"a\"}");
+    writer.createKeyspace("totals/a/");
+    Mirror streaming = fixture.connectMirror(builder -> builder.keyspaces("totals/a/"));
+    Function<View, Counter> reader = view -> view.get(counters, "sparse").orElseThrow();
+    assertThat(streaming.readFresh(reader).value()).isEqualTo(new Counter("a", 0));
+
+    fixture.createIndex(
+        IndexSpec.of("by_total", "totals/", IndexField.ofJson("/count", FieldType.INTEGER)));
+    // The checkpoint of a new keyspace includes the index.
+    writer.createKeyspace("totals/b/");
+    Mirror loaded = fixture.connectMirror(builder -> builder.keyspaces("totals/a/", "totals/b/"));
+
+    assertFailsWith(ErrorCode.INVALID_VALUE, () -> writer.readFresh(reader));
+    for (Mirror partial : List.of(streaming, loaded)) {
+      assertOutOfScope(() -> partial.readFresh(reader));
+      assertThat(partial.getStatistics().outOfScopeCount()).isOne();
+      partial.put(counters, "complete", new Counter("b", 0));
+      assertThat(partial.read(view -> view.get(counters, "complete")).value())
+          .contains(new Counter("b", 0));
+      assertThat(partial.read(view -> view.listIndexes(counters)).value()).isEmpty();
+    }
+    writer.dropIndex("by_total");
+    assertThat(streaming.readFresh(reader).value()).isEqualTo(new Counter("a", 0));
+    assertThat(loaded.readFresh(reader).value()).isEqualTo(new Counter("a", 0));
   }
 
   @Test

@@ -11,6 +11,9 @@ import io.revmirror.client.Row;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.View;
 import io.revmirror.client.internal.Futures;
+import io.revmirror.engine.model.FieldType;
+import io.revmirror.engine.model.IndexField;
+import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.Scope;
 import io.revmirror.engine.snapshot.SnapshotManifest;
 import io.revmirror.protocol.Endpoint;
@@ -201,6 +204,29 @@ class PartialMirrorSyncTest extends RecoveryFixture {
     assertThat(runOnMirror(() -> restarted.read(reader).value()))
         .containsExactly("before", "after");
     assertThat(restarted.getStatistics().snapshotBytes()).isZero();
+  }
+
+  @Test
+  void reloadsInsteadOfReplayingAnIndexThatRestartedNodesDoNotKnow() throws IOException {
+    IndexSpec spec = IndexSpec.of("dropped", "a/", IndexField.ofKeySegment(0, FieldType.STRING));
+    runTask(() -> writer.createIndex(spec));
+    connectMirror(machine, List.of("a/"));
+    fleet.runInterval(2);
+    machine.killProcess();
+    putRow("a/2", "indexed");
+    runTask(() -> writer.dropIndex(spec.name()));
+    // This writes a checkpoint, and deletes no log.
+    runTask(() -> writer.createKeyspace("d/"));
+    fleet.runInterval(5);
+    rebootOnly(List.of(1, 2, 3));
+    fleet.runInterval(3);
+
+    Mirror mirror = connectMirror(machine, List.of("a/"));
+
+    assertThat(runOnMirror(() -> mirror.readFresh(view -> view.get(ROWS, "a/2")).value()))
+        .contains("indexed");
+    assertThat(mirror.getStatistics().snapshotBytes()).isPositive();
+    assertThat(mirror.getStatistics().digestMismatchCount()).isZero();
   }
 
   @Test

@@ -4,6 +4,7 @@ import io.revmirror.client.CommitEvent;
 import io.revmirror.client.Row;
 import io.revmirror.client.RowChange;
 import io.revmirror.client.Table;
+import io.revmirror.client.internal.codec.CatalogSource;
 import io.revmirror.client.internal.read.RowSource;
 import io.revmirror.client.internal.read.ScopeCheck;
 import io.revmirror.engine.batch.ChangeCursor;
@@ -19,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The implementation of {@link CommitEvent}. */
-final class DefaultCommitEvent extends CommitEvent {
+final class DefaultCommitEvent extends CommitEvent implements CatalogSource {
   private record RawChange(byte[] key, @Nullable StoredRow row) {}
 
   private final long revision;
@@ -76,6 +77,16 @@ final class DefaultCommitEvent extends CommitEvent {
         .toList();
   }
 
+  @Override
+  public IndexCatalog getCatalog() {
+    return catalog;
+  }
+
+  @Override
+  public void countScopeRefusal() {
+    scopeCheck.countRefusal();
+  }
+
   boolean hasChanges() {
     return !changes.isEmpty();
   }
@@ -91,7 +102,7 @@ final class DefaultCommitEvent extends CommitEvent {
 
   private <T> Row<T> decodeRow(Table<T> table, StoredRow row) {
     try {
-      return DefaultTable.from(table).decodeRow(RowSource.copyRow(row), () -> catalog);
+      return DefaultTable.from(table).decodeRow(RowSource.copyRow(row), this);
     } catch (RuntimeException e) {
       decodeFailure.complete(null);
       throw e;

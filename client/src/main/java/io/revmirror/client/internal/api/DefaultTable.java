@@ -12,6 +12,7 @@ import io.revmirror.client.internal.codec.BytesCodec;
 import io.revmirror.client.internal.codec.CatalogSource;
 import io.revmirror.client.internal.codec.JsonCodec;
 import io.revmirror.client.internal.codec.QueryValues;
+import io.revmirror.client.internal.codec.UnverifiableRowException;
 import io.revmirror.client.internal.codec.Utf8Codec;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.KeyRange;
@@ -104,6 +105,9 @@ final class DefaultTable<T> extends Table<T> {
           ? json.decodeRow(rawKey, bytes, indexes)
           : codec.decode(bytes);
     } catch (IOException e) {
+      if (e instanceof UnverifiableRowException) {
+        indexes.countScopeRefusal();
+      }
       throw createCodecException("decode", rawKey, e);
     }
   }
@@ -144,7 +148,13 @@ final class DefaultTable<T> extends Table<T> {
     String message =
         "cannot %s the value of key %s: %s"
             .formatted(operation, Keys.toDisplayString(rawKey), cause.getMessage());
-    RejectedException exception = new RejectedException(ErrorCode.INVALID_VALUE, message);
+    // A write wraps the failure of reading its own row.
+    boolean isOutOfScope =
+        cause instanceof UnverifiableRowException
+            || cause.getCause() instanceof UnverifiableRowException;
+    RejectedException exception =
+        new RejectedException(
+            isOutOfScope ? ErrorCode.OUT_OF_SCOPE : ErrorCode.INVALID_VALUE, message);
     exception.initCause(cause);
     return exception;
   }

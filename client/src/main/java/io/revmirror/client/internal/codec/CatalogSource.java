@@ -5,11 +5,17 @@ import io.revmirror.engine.model.IndexCatalog;
 /** Provides the indexes of one revision. A direct client sends a request for them. */
 @FunctionalInterface
 public interface CatalogSource {
-  /** On a partial mirror, the result has only the indexes inside its keyspaces. */
+  /**
+   * On a partial mirror, the result has the indexes inside its keyspaces, and markers of wider
+   * ones.
+   */
   IndexCatalog getCatalog();
 
   /** Returns whether an index that {@link #getCatalog} lacks may cover a key. */
   default boolean isCatalogPartial() {
     return false;
   }
+
+  /** Notes that a read has failed with {@code OUT_OF_SCOPE} because of such a marker. */
+  default void countScopeRefusal() {}
 }

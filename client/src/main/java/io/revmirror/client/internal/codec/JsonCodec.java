@@ -10,6 +10,7 @@ import io.revmirror.client.internal.codec.decoder.RecordDecoder;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.engine.model.WiderIndexMarker;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -103,6 +104,17 @@ public final class JsonCodec<T> implements ValueCodec<T> {
     if (isTreeTable) {
       return value;
     }
+    // A check reads the catalog only if its outcome depends on the indexes.
+    IndexCatalog[] consultedCatalog = {IndexCatalog.EMPTY};
+    checkRow(key, bytes, value, () -> consultedCatalog[0] = indexes.getCatalog());
+    if (WiderIndexMarker.coversKey(consultedCatalog[0], key)) {
+      throw new UnverifiableRowException();
+    }
+    return value;
+  }
+
+  private void checkRow(byte[] key, byte[] bytes, T value, CatalogSource indexes)
+      throws IOException {
     byte[] encoded;
     try {
       encoded = binding.writeValue(value, Inclusion.ALWAYS);
@@ -117,7 +129,6 @@ public final class JsonCodec<T> implements ValueCodec<T> {
         IndexKeyCheck.checkRow(queryValues, key, bytes, encoded, indexes);
       }
     }
-    return value;
   }
 
   private T readValue(byte[] bytes) throws IOException {

@@ -61,8 +61,12 @@ public final class ScopeCheck {
     }
   }
 
-  private RevmirrorException createRefusal(String problem) {
+  public void countRefusal() {
     refusalCount.increment();
+  }
+
+  private RevmirrorException createRefusal(String problem) {
+    countRefusal();
     return Failures.fromCode(
         ErrorCode.OUT_OF_SCOPE, problem + " of this mirror's keyspaces " + scope);
   }
