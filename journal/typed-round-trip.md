@@ -70,6 +70,8 @@ A put still loses what the application declares unstored, and behavior that belo
 A value declared as `Object` may read back as its JSON, and at first that also held for keys: a `Map<Object, V>` with the key `1` or a `UUID` read back with a `String`, so `get` missed a deny rule.
 A `Set<Object>` had the same flaw in `contains`, even for a small `Long`. Keys, and the elements of a decoded `Set`, must now keep their class. The comparison sees no declared types,
 so this also refuses a map with integer keys inside a value declared as `Object`. We accepted that: its reader would miss the same lookups.
+A second reader found the same miss one level down: `Set<Key>` with `record Key(Object id)`, a set of lists, and a `Timestamp` in a `Set<Date>`. Such an element must now equal its decoded form,
+unless its class compares by identity. A set that is itself declared as `Object` or `Collection<Object>` still reads back as a list of JSON values.
 
 ## Cost
 

@@ -69,6 +69,11 @@ final class ValueComparison {
       new Difference(
           "", "would read back without its default properties; copy them into it before the put");
 
+  private static final Difference UNEQUAL_KEY =
+      new Difference(
+          "",
+          "has a key or set element with a value that would read back as another class or in another zone, so that a lookup would miss it; declare that value's class, convert it before the put, or use a List");
+
   private interface ElementComparison {
     @Nullable Difference compareElements(@Nullable Object expected, @Nullable Object actual)
         throws IOException;
@@ -100,6 +105,9 @@ final class ValueComparison {
   private List<String> ignoredFieldNames = List.of();
 
   private long comparisonCount;
+
+  /** The compared values that may read back in a form that {@code equals} distinguishes. */
+  private long conversionCount;
 
   private ValueComparison(JsonBinding<?> binding, ClassCatalog catalog) {
     this.binding = binding;
@@ -159,6 +167,9 @@ final class ValueComparison {
   private @Nullable Difference compareObjects(Object expected, Object actual) throws IOException {
     Class<?> type = expected.getClass();
     boolean isJdkValue = !ClassCatalog.isApplicationClass(type);
+    if (type != actual.getClass() || (JdkValues.isTime(expected) && !expected.equals(actual))) {
+      conversionCount++;
+    }
     if (isJdkValue && JdkValues.isEquivalent(expected, actual)) {
       return null;
     }
@@ -290,7 +301,8 @@ final class ValueComparison {
       return OTHER_COMPARATOR;
     }
     if (expected instanceof Properties properties
-        && !properties.keySet().containsAll(properties.stringPropertyNames())) {
+        && !properties.stringPropertyNames().stream()
+            .allMatch(name -> properties.get(name) instanceof String)) {
       return LOST_DEFAULTS;
     }
     Difference difference =
@@ -310,11 +322,19 @@ final class ValueComparison {
   /** A map key or set element must not read back as its JSON, because a lookup would miss it. */
   private @Nullable Difference compareKeys(@Nullable Object expected, @Nullable Object actual)
       throws IOException {
-    if (expected == null
-        || actual == null
-        || !JdkValues.isUntyped(actual)
-        || JdkValues.hasSameUntypedClass(expected, actual)) {
+    if (expected == null || actual == null) {
       return compareValues(expected, actual);
+    }
+    if (!JdkValues.isUntyped(actual) || JdkValues.hasSameUntypedClass(expected, actual)) {
+      long initialConversionCount = conversionCount;
+      Difference difference = compareValues(expected, actual);
+      // No lookup finds a decoded key that is compared by identity, whatever it contains.
+      boolean isMissed =
+          difference == null
+              && conversionCount > initialConversionCount
+              && !expected.equals(actual)
+              && expected.hashCode() != System.identityHashCode(expected);
+      return isMissed ? UNEQUAL_KEY : difference;
     }
     return new Difference(
         "",
@@ -329,6 +349,9 @@ final class ValueComparison {
     }
     if (isPriorityQueue(expected) && !haveSamePriorities(expected, actual)) {
       return OTHER_COMPARATOR;
+    }
+    if (expected instanceof Set != actual instanceof Set) {
+      conversionCount++;
     }
     Difference difference =
         isOrdered(expected) && isOrdered(actual)

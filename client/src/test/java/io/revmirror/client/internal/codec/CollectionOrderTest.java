@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.sql.Timestamp;
 import java.time.DayOfWeek;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Date;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -62,6 +64,16 @@ class CollectionOrderTest {
   record UntypedElements(Set<Object> rules) {}
 
   record UntypedValue(Object rules) {}
+
+  record CompositeElements(Set<UntypedValue> rules) {}
+
+  record Dates(Set<Date> rules) {}
+
+  static final class IdentityRule {
+    public Object id = 7L;
+  }
+
+  record IdentityElements(Set<IdentityRule> rules) {}
 
   record Settings(Properties values) {}
 
@@ -274,6 +286,11 @@ class CollectionOrderTest {
             new UntypedValue(Map.of(1, "deny")),
             new UntypedElements(Set.of("a", id)),
             new UntypedElements(Set.of(7L)),
+            new UntypedElements(Set.of(List.of(7L))),
+            new UntypedElements(Set.of(Map.of("id", id))),
+            new CompositeElements(Set.of(new UntypedValue(id))),
+            new CompositeElements(Set.of(new UntypedValue(Set.of("eve")))),
+            new Dates(Set.of(new Timestamp(5))),
             new UntypedElements(Set.of(new DenyList(Set.of("eve")))))) {
       assertThatThrownBy(() -> encodeValue(value), "put of %s", value)
           .hasMessageContaining("/rules")
@@ -293,6 +310,23 @@ class CollectionOrderTest {
         .asString()
         .contains("'1'", "true", "['a']");
     assertThat(encodeValue(new UntypedValue(Set.of(7L)))).asString().isEqualTo("{'rules':[7]}");
+    assertThat(encodeValue(new CompositeElements(Set.of(new UntypedValue(List.of(7))))))
+        .asString()
+        .isEqualTo("{'rules':[{'rules':[7]}]}");
+    assertThat(encodeValue(new IdentityElements(Set.of(new IdentityRule()))))
+        .asString()
+        .isEqualTo("{'rules':[{'id':7}]}");
+  }
+
+  @Test
+  void refusesPropertiesWhoseDefaultShowsThroughAValueThatIsNoString() {
+    Properties defaults = new Properties();
+    defaults.setProperty("access", "deny");
+    Properties values = new Properties(defaults);
+    values.put("access", 1);
+
+    assertThatThrownBy(() -> encodeValue(new Settings(values)))
+        .hasMessageContaining("without its default properties");
   }
 
   @Test
