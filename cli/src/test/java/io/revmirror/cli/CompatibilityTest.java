@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.revmirror.client.Mirror;
 import io.revmirror.client.Row;
 import io.revmirror.client.Table;
+import io.revmirror.client.View;
 import io.revmirror.server.embedded.EmbeddedCluster;
 import java.io.IOException;
 import java.nio.file.FileSystem;
@@ -16,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
@@ -74,11 +76,7 @@ class CompatibilityTest {
     extractArchive(version + "-cache");
     Table<String> rows = Table.ofStrings("");
     try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 1);
-        Mirror mirror =
-            Mirror.builder()
-                .endpoints(cluster.getEndpoints())
-                .cacheDirectory(directory.resolve("cache"))
-                .connect()) {
+        Mirror mirror = connectCachedMirror(cluster)) {
       assertThat(mirror.readFresh(view -> view.find(rows.selectAll())).value())
           .map(Row::value)
           .isEqualTo(readRecordedResult("rows.json").findValuesAsText("value"));
@@ -86,6 +84,38 @@ class CompatibilityTest {
           .map(Row::key)
           .containsExactly("devices/us/1", "devices/us/2");
       assertThat(mirror.getStatistics().snapshotBytes()).as("bytes downloaded").isZero();
+    }
+  }
+
+  @Test
+  void mirrorListsTheSchemaThatItsCacheOmits() throws IOException {
+    extractArchive("0.5.0-cache-omits-schema");
+    try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 1);
+        Mirror mirror = connectCachedMirror(cluster)) {
+      assertThat(mirror.listSchemas().value()).hasSize(1);
+    }
+  }
+
+  @Test
+  void mirrorListsTheExpiryThatItsCacheOmits() throws IOException {
+    extractArchive("0.5.0-cache-omits-expiry");
+    try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 1);
+        Mirror mirror = connectCachedMirror(cluster)) {
+      assertThat(mirror.read(View::listIndexes).value())
+          .filteredOn(index -> index.spec().expiring())
+          .hasSize(1);
+    }
+  }
+
+  @Test
+  void mirrorStartsFromACacheWhoseOmittedSchemaIsDropped() throws IOException {
+    extractArchive("0.5.0-cache-omits-schema");
+    try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 1)) {
+      runForJson(cluster, "schema drop devices/");
+      try (Mirror mirror = connectCachedMirror(cluster)) {
+        assertThat(mirror.listSchemas().value()).isEmpty();
+        assertThat(mirror.getStatistics().snapshotBytes()).as("bytes downloaded").isZero();
+      }
     }
   }
 
@@ -136,6 +166,13 @@ class CompatibilityTest {
       runForJson(cluster, "delete g/ann/2");
       runForJson(cluster, "verify");
     }
+  }
+
+  private Mirror connectCachedMirror(EmbeddedCluster cluster) {
+    return Mirror.builder()
+        .endpoints(cluster.getEndpoints())
+        .cacheDirectory(directory.resolve("cache"))
+        .connect();
   }
 
   private static void waitForIndexes(EmbeddedCluster cluster) {

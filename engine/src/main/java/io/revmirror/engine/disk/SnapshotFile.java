@@ -121,6 +121,11 @@ public final class SnapshotFile implements Closeable {
     return manifest;
   }
 
+  /** Returns whether this is the cache of a mirror of 0.6.0 or later. */
+  public boolean isCoded() {
+    return codedSection != null;
+  }
+
   /**
    * Reads a compressed chunk.
    *

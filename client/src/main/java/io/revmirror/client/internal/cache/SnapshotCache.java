@@ -21,6 +21,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,13 +69,19 @@ public final class SnapshotCache {
     return lastProgressNanos;
   }
 
-  /** Loads the cached copy of one of {@code clusterIds}, if there is a usable one. Never fails. */
-  public CompletableFuture<Optional<CachedCopy>> readCopy(Set<UUID> clusterIds) {
+  /**
+   * Loads the cached copy of one of {@code clusterIds}, if there is a usable one. Never fails.
+   *
+   * @param legacyCheck is called once a snapshot of a release before 0.6.0 is open. If its future
+   *     fails, the snapshot is ignored.
+   */
+  public CompletableFuture<Optional<CachedCopy>> readCopy(
+      Set<UUID> clusterIds, Supplier<CompletableFuture<Void>> legacyCheck) {
     return DiskTasks.submitTask(workers, this::hasSnapshotFile)
         .thenCompose(
             exists ->
                 exists
-                    ? loadFile(clusterIds)
+                    ? loadFile(clusterIds, legacyCheck)
                         .thenApplyAsync(this::replayLog, workers)
                         .thenApply(Optional::of)
                     : CompletableFuture.completedFuture(Optional.<CachedCopy>empty()))
@@ -132,22 +139,28 @@ public final class SnapshotCache {
     }
   }
 
-  private CompletableFuture<Engine> loadFile(Set<UUID> clusterIds) {
+  private CompletableFuture<Engine> loadFile(
+      Set<UUID> clusterIds, Supplier<CompletableFuture<Void>> legacyCheck) {
     return DiskTasks.submitTask(workers, () -> SnapshotFile.openCache(disk, path))
         .thenCompose(
-            file -> loadEngine(file, clusterIds).whenComplete((_, _) -> closeResource(file)));
+            file ->
+                loadEngine(file, clusterIds, legacyCheck)
+                    .whenComplete((_, _) -> closeResource(file)));
   }
 
-  private CompletableFuture<Engine> loadEngine(SnapshotFile file, Set<UUID> clusterIds) {
+  private CompletableFuture<Engine> loadEngine(
+      SnapshotFile file, Set<UUID> clusterIds, Supplier<CompletableFuture<Void>> legacyCheck) {
     UUID cachedClusterId = file.getManifest().clusterId();
     if (!clusterIds.contains(cachedClusterId)) {
       return CompletableFuture.failedFuture(
           new IOException("it belongs to cluster " + cachedClusterId + ", not " + clusterIds));
     }
-    return Arrays.equals(file.getManifest().attachment(), encodeScope(scope))
-        ? file.loadEngine(workers, parallelism, compression)
-        : CompletableFuture.failedFuture(
-            new IOException("it was written by a mirror of other keyspaces"));
+    if (!Arrays.equals(file.getManifest().attachment(), encodeScope(scope))) {
+      return CompletableFuture.failedFuture(
+          new IOException("it was written by a mirror of other keyspaces"));
+    }
+    return (file.isCoded() ? CompletableFuture.allOf() : legacyCheck.get())
+        .thenCompose(_ -> file.loadEngine(workers, parallelism, compression));
   }
 
   /** The result is empty for a full mirror, as in the snapshots of releases without keyspaces. */

@@ -105,7 +105,9 @@ final class EngineLoader {
     CompletableFuture<Optional<SnapshotCache.CachedCopy>> cached =
         cache == null
             ? CompletableFuture.completedFuture(Optional.empty())
-            : cache.readCopy(cluster.listContinuedClusterIds());
+            : cache.readCopy(
+                cluster.listContinuedClusterIds(),
+                () -> LegacyCacheCheck.checkCatalog(context, cluster));
     initialLoad =
         cached.thenApplyAsync(
             copy ->
