@@ -25,11 +25,17 @@ final class BackgroundStage {
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().name("import-writer").daemon().factory());
   private final Queue<CompletableFuture<?>> queuedChunks = new ArrayDeque<>();
+  private final Reader input;
   private List<Runnable> openChunk = new ArrayList<>();
   private volatile @Nullable Throwable failure;
 
+  /** A failed task closes {@code input}, which ends a read of an idle pipe. */
+  BackgroundStage(Reader input) {
+    this.input = input;
+  }
+
   /** Returns a reader that hands over the added tasks before each read, since that may block. */
-  Reader wrapInput(Reader input) {
+  Reader wrapInput() {
     return new FilterReader(input) {
       @Override
       public int read(char[] target, int offset, int length) throws IOException {
@@ -75,6 +81,11 @@ final class BackgroundStage {
       }
     } catch (RuntimeException | Error e) {
       failure = e;
+      try {
+        input.close();
+      } catch (IOException closeFailure) {
+        e.addSuppressed(closeFailure);
+      }
     }
   }
 

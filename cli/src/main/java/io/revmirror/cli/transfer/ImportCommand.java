@@ -196,10 +196,10 @@ final class ImportCommand extends Subcommand {
 
   private void writeRows(Reader input, IndexedNameCheck nameCheck, ImportJob job) {
     ProgressTimer timer = new ProgressTimer();
-    BackgroundStage stage = new BackgroundStage();
+    BackgroundStage stage = new BackgroundStage(input);
     try {
       readRows(
-          stage.wrapInput(input),
+          stage.wrapInput(),
           lineNumber -> stage.addTask(() -> job.advanceToLine(lineNumber)),
           (lineNumber, row) ->
               stage.addTask(

@@ -803,6 +803,25 @@ class ImportExportTest {
   }
 
   @Test
+  void refusedNameEndsTheImportOfAnIdlePipe() throws Exception {
+    client.createIndex(IndexSpec.of("idle_by_role", "idle/", IndexField.ofJson("/role")));
+    Path pipe = directory.resolve("idle.jsonl");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    CommandRun run =
+        CommandRun.start(
+            cluster.getEndpoints(), "import", pipe, "--key-field=id", "--prefix=idle/");
+
+    try (Writer producer = Files.newBufferedWriter(pipe)) {
+      producer.write("{'id':'1','role':'viewer'}\n{'id':'2','Role':'admin'}\n".replace('\'', '"'));
+      producer.flush();
+
+      assertThat(run.waitForError())
+          .contains("line 2: 'Role' would not be indexed", "--from-line 2");
+    }
+    assertThat(readRows("idle/")).containsOnlyKeys("1");
+  }
+
+  @Test
   void signalAfterTheEndOfAPipeInterruptsTheImport() {
     Reader closedPipe =
         new StringReader("") {
