@@ -15,6 +15,8 @@ import java.time.Duration;
  * @param memoryBytes the off-heap memory of the copy
  * @param streamBytes the uncompressed bytes of the changes that it has received and applied
  * @param outOfScopeCount how many reads a partial mirror has refused with {@code OUT_OF_SCOPE}
+ * @param staleReadCount how many calls of {@link Mirror#readStale} have returned a result that was
+ *     older than the bound of {@code read}
  */
 public record MirrorStatistics(
     MirrorState state,
@@ -26,4 +28,5 @@ public record MirrorStatistics(
     long snapshotBytes,
     long memoryBytes,
     long streamBytes,
-    long outOfScopeCount) {}
+    long outOfScopeCount,
+    long staleReadCount) {}

@@ -108,6 +108,11 @@ public final class MirrorMetrics implements MeterBinder {
         "out.of.scope.reads",
         "Reads outside the keyspaces of a partial mirror",
         source -> source.getStatistics().outOfScopeCount());
+    addCounter(
+        registry,
+        "stale.reads",
+        "Results of readStale that a default read would have refused",
+        source -> source.getStatistics().staleReadCount());
     addStageTimers(registry);
   }
 

@@ -33,6 +33,7 @@ class MirrorMetricsTest {
       assertThat(registry.get("revmirror.mirror.ready").gauge().value()).isZero();
       assertThat(registry.get("revmirror.mirror.staleness").timeGauge().value()).isPositive();
       assertThat(registry.get("revmirror.mirror.failures").functionCounter().count()).isEqualTo(1);
+      assertThat(registry.get("revmirror.mirror.stale.reads").functionCounter().count()).isZero();
     }
   }
 }

@@ -61,6 +61,7 @@ class StaleReadTest extends RecoveryFixture {
     assertReadRefused(ErrorCode.STALE, "last confirmed", Duration.ofSeconds(59));
     startNodes(nodeIds);
     assertThat(readStale(HOUR).staleness()).isLessThan(Duration.ofSeconds(1));
+    assertThat(mirror.getStatistics().staleReadCount()).isOne();
   }
 
   @ParameterizedTest

@@ -14,6 +14,7 @@ import io.revmirror.client.UnavailableException;
 import io.revmirror.client.View;
 import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.Futures;
+import io.revmirror.client.internal.read.StalenessBound;
 import io.revmirror.client.internal.replica.ReplicaBackend;
 import io.revmirror.client.internal.support.Timeouts;
 import io.revmirror.client.internal.sync.MirrorSync;
@@ -60,7 +61,11 @@ final class DefaultMirror extends AbstractClient implements Mirror {
     ReplicaBackend.StaleView stale =
         ((ReplicaBackend) getBackend()).openStaleView(minRevision, maxAgeNanos);
     ReadResult<T> result = runReader(stale.view(), reader);
-    return new StaleReadResult<>(result.value(), result.revision(), stale.checkedStaleness().get());
+    Duration staleness = stale.checkedStaleness().get();
+    if (staleness.toNanos() > StalenessBound.MAX_STALENESS_NANOS) {
+      state.countStaleRead();
+    }
+    return new StaleReadResult<>(result.value(), result.revision(), staleness);
   }
 
   @Override

@@ -120,7 +120,8 @@ public final class MirrorSync implements Replica.Observer, Subscriber, StreamedO
         loader.getReceivedBytes(),
         engine == null ? 0 : engine.getMemoryUsage().reservedBytes(),
         state.streamBytes.get(),
-        state.scopeCheck.getRefusalCount());
+        state.scopeCheck.getRefusalCount(),
+        state.staleReadCount.get());
   }
 
   /** Returns a test of whether loading or catching up has advanced since this call. Thread-safe. */

@@ -19,6 +19,7 @@ public final class RetainedState {
   final AtomicLong digestMismatchCount = new AtomicLong();
   final AtomicLong finishedDownloadBytes = new AtomicLong();
   final AtomicLong streamBytes = new AtomicLong();
+  final AtomicLong staleReadCount = new AtomicLong();
 
   // The rest belongs to the current loop.
   @Nullable UUID loadedClusterId;
@@ -29,6 +30,10 @@ public final class RetainedState {
   public RetainedState(LoadOptions options) {
     this.options = options;
     scopeCheck = new ScopeCheck(options.scope());
+  }
+
+  public void countStaleRead() {
+    staleReadCount.incrementAndGet();
   }
 
   public ScopeCheck getScopeCheck() {
