@@ -54,6 +54,18 @@ With both changed together it took 30 s; `watch --json` went from 24 to 20 s, an
 In that later run, with coded values in the engine, the nodes' figures were similar (4.2 to 7.6 s, and 8.4 to 11.8 s with previous rows). From the backup with previous rows it took 54, 70 and 91 s,
 of which 39 to 62 s preceded the first commit. One thread reads the snapshot's chunks and every row of them; reading chunks in parallel, and skipping those outside the prefix, were not tried.
 
+A profile of that case at 9eaee297, on three cores at a load average of about 100, took 27.6 s, with the first commit after 17.4 s. It shows no single cause, so nothing was changed:
+
+| Work of the consumer's thread | Share of 2,036 samples |
+|---|---|
+| Storing 2 million previous rows and their 2 million replacements in an engine | 39% |
+| Testing each of the 20 million rows against the 16 MiB filter of changed keys, one random access each | About 25% |
+| Finding the previous row of each change | 13% |
+| Marking the changed keys | 7% |
+| Reading, verifying and decoding the snapshot | 6% |
+
+Reading chunks in parallel could therefore save at most a third.
+
 **A stalled consumer.** `watch --json --previous --backup` with 64 MiB of heap was not read while 500,000 rows of 1 KB were written. It then printed every change once, each with the right previous row.
 
 ## Tests
