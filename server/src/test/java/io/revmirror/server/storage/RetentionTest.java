@@ -137,21 +137,47 @@ class RetentionTest extends StorageTestBase {
     long historyBytes = 8L * TestNode.SMALL_CONFIG.segmentBytes();
     TestNode node = startNode(TestNode.SMALL_CONFIG.withMaxHistoryBytes(historyBytes), 10);
     node.writeCheckpoint(false);
+
+    assertThat(measurePeakLogBytes(node, 10, 600)).isBetween(3 * historyBytes, 4 * historyBytes);
+  }
+
+  @Test
+  void heldLogOfALargeStoreStaysWithinTheHistoryAndTheData() throws IOException {
+    history.limitKeyCount(300);
+    TestNode node = startNode(301);
+    node.writeCheckpoint(false);
+    long historyBytes = TestNode.SMALL_CONFIG.maxHistoryBytes();
+    long dataBytes = node.getDataBytes();
+    assertThat(dataBytes).isGreaterThan(4 * historyBytes);
+
+    assertThat(measurePeakLogBytes(node, 301, 1200))
+        .isBetween(dataBytes, 3 * historyBytes / 2 + dataBytes);
+    TestConnection connection = node.createConnection();
+    node.subscribe(connection, 301);
+    assertLastFailure(connection, ErrorCode.COMPACTED);
+  }
+
+  /** Writes a checkpoint after each commit, while a download holds {@code heldRevision}. */
+  private static long measurePeakLogBytes(TestNode node, int heldRevision, int lastRevision)
+      throws IOException {
     long peakBytes = 0;
-    for (int revision = 11; revision <= 600; revision++) {
-      renewHold(node, 10);
+    for (int revision = heldRevision + 1; revision <= lastRevision; revision++) {
+      renewHold(node, heldRevision);
       node.commitThrough(revision);
-      long logBytes = node.disk.getUsedBytes();
-      for (Path path : node.listFiles("checkpoint-")) {
-        try (DiskFile file = node.disk.openForReading(path)) {
-          logBytes -= file.getSize();
-        }
-      }
-      peakBytes = Math.max(peakBytes, logBytes);
+      peakBytes = Math.max(peakBytes, node.disk.getUsedBytes() - countCheckpointBytes(node));
       node.writeCheckpoint(false);
     }
+    return peakBytes;
+  }
 
-    assertThat(peakBytes).isBetween(3 * historyBytes, 4 * historyBytes);
+  private static long countCheckpointBytes(TestNode node) throws IOException {
+    long byteCount = 0;
+    for (Path path : node.listFiles("checkpoint-")) {
+      try (DiskFile file = node.disk.openForReading(path)) {
+        byteCount += file.getSize();
+      }
+    }
+    return byteCount;
   }
 
   @Test

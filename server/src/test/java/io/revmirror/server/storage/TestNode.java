@@ -131,6 +131,10 @@ final class TestNode implements StorageListener, AutoCloseable {
     return engine.getRevision();
   }
 
+  long getDataBytes() {
+    return engine.getWriterView().getDataBytes();
+  }
+
   long computeDigest() {
     return engine.getWriterView().recomputeDigest();
   }

@@ -62,16 +62,24 @@ class MirrorRestartTest {
   @Test
   void newSnapshotsBoundTheLog() throws IOException {
     connectMirror();
-    fleet.runOnFirstMirror(
-        writer -> {
-          for (int count = 0; count < 100; count++) {
-            writer.put("large".getBytes(UTF_8), new byte[400_000]);
-          }
-        });
+    putLargeValues(100);
     fleet.compactHistory();
     fleet.runInterval(2);
     assertThat(getLogBytes()).as("log bytes soon after a snapshot").isGreaterThan(16 << 20);
     fleet.scheduler.runFor(SECONDS.toNanos(60));
+
+    assertThat(getLogBytes()).isLessThan(16 << 20);
+    machine.killProcess();
+    assertStartsFromCache();
+  }
+
+  @Test
+  void snapshotReplacesTheLogAtOnceAfterAQuietMinute() throws IOException {
+    connectMirror();
+    fleet.scheduler.runFor(SECONDS.toNanos(60));
+    putLargeValues(45);
+    fleet.compactHistory();
+    fleet.runInterval(2);
 
     assertThat(getLogBytes()).isLessThan(16 << 20);
     machine.killProcess();
@@ -129,6 +137,15 @@ class MirrorRestartTest {
         .filter(name -> name.endsWith(".log"))
         .map(CACHE_DIRECTORY::resolve)
         .toList();
+  }
+
+  private void putLargeValues(int valueCount) {
+    fleet.runOnFirstMirror(
+        writer -> {
+          for (int count = 0; count < valueCount; count++) {
+            writer.put("large".getBytes(UTF_8), new byte[400_000]);
+          }
+        });
   }
 
   private long getLogBytes() throws IOException {

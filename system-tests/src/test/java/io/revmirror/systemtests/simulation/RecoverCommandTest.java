@@ -2,11 +2,14 @@ package io.revmirror.systemtests.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.revmirror.client.CommitResult;
+import io.revmirror.client.Mirror;
+import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.admin.RecoveryOptions;
@@ -18,15 +21,20 @@ import io.revmirror.protocol.admin.NodeStatus;
 import io.revmirror.protocol.admin.RecoverRequest;
 import io.revmirror.protocol.admin.RecoveryPlan;
 import io.revmirror.protocol.cluster.Member;
+import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.server.StoreNode;
+import io.revmirror.server.service.StoreService;
 import io.revmirror.server.storage.StorageConfig;
+import io.revmirror.testkit.ApplicationThread;
 import io.revmirror.testkit.Machine;
+import io.revmirror.testkit.SimulatedProcess;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -48,6 +56,8 @@ class RecoverCommandTest extends RecoveryFixture {
 
   /** The clusters in which a node has accepted commits. */
   private final Set<UUID> ledClusterIds = new HashSet<>();
+
+  private int readerCount;
 
   RecoverCommandTest() throws IOException {
     super(5);
@@ -482,14 +492,18 @@ class RecoverCommandTest extends RecoveryFixture {
     }
     putValue(connectClient(), "lost");
     waitForResult(admin.compact(TIMEOUT));
+    assertThat(readThroughNodes(ABSENT_IDS)).containsExactly("etcd: lost", "mirror: lost");
     fleet.getNodeMachine(5).killProcess();
     restartWithOldDisk(oldDisk, REMAINING_IDS);
     UUID clusterId = recoverWithout(ABSENT_IDS).plan().clusterId();
     long term = getStatus(1).topology().term();
 
     fleet.startNode(5);
+    CompletableFuture<Set<String>> absentReads = startReadsThroughNodes(ABSENT_IDS);
 
     assertThat(fleet.scheduler.runUntil(fleet.getNode(5)::isReady, SECONDS.toNanos(10))).isFalse();
+    assertThat(waitForResult(absentReads)).isEmpty();
+    assertThat(readThroughNodes(nodeIds)).containsExactly("etcd: saved", "mirror: saved");
     assertThat(getStatus(1).topology().term()).isEqualTo(term);
     assertThat(REMAINING_IDS).allMatch(id -> getStatus(id).clusterId().equals(clusterId));
     assertThat(REMAINING_IDS).allMatch(id -> fleet.getNode(id).isReady());
@@ -521,13 +535,74 @@ class RecoverCommandTest extends RecoveryFixture {
     UUID clusterId = recoverWithout(absentIds).plan().clusterId();
     putValuesInNewProcess("saved later", 1, /* compacts= */ false);
 
-    rebootOnly(nodeIds);
+    nodeIds.forEach(id -> fleet.getNodeMachine(id).losePower());
+    for (int nodeId : nodeIds) {
+      fleet.startNode(nodeId);
+    }
 
+    assertThat(readThroughNodes(nodeIds))
+        .containsExactly("etcd: saved later", "mirror: saved later");
     waitForResult(admin.waitUntilReady(TIMEOUT));
     assertThat(absentIds).noneMatch(id -> fleet.getNode(id).isReady());
     assertThat(remainingIds).allMatch(id -> getStatus(id).clusterId().equals(clusterId));
     assertThat(waitForResult(admin.verify(TIMEOUT))).allMatch(reply -> reply.problems().isEmpty());
     assertThat(readValue(connectClient())).contains("saved later");
+  }
+
+  private Set<String> readThroughNodes(List<Integer> readIds) {
+    return waitForResult(startReadsThroughNodes(readIds));
+  }
+
+  /**
+   * Reads the row for 10 s through each node: from its linearizable view, as the etcd API does, and
+   * from a new mirror that has no other endpoint. Yields the answers, without the refusals.
+   */
+  private CompletableFuture<Set<String>> startReadsThroughNodes(List<Integer> readIds) {
+    Set<String> answers = new TreeSet<>();
+    Machine machine = new Machine("reader" + ++readerCount, fleet.scheduler, fleet.network);
+    SimulatedProcess reader = machine.startProcess();
+    EventLoop loop = reader.createEventLoop("reader");
+    for (int nodeId : readIds) {
+      Mirror mirror =
+          fleet
+              .configureBuilder(Mirror.builder(), reader)
+              .endpoints(List.of(fleet.getEndpoints().get(nodeId - 1)))
+              .start();
+      for (int delayMillis = 0; delayMillis < 10_000; delayMillis += 5 + delayMillis / 4) {
+        loop.schedule(
+            MILLISECONDS.toNanos(delayMillis),
+            () -> {
+              readLinearizableView(nodeId, answers);
+              ApplicationThread.start(reader, () -> readMirror(mirror, answers));
+            });
+      }
+    }
+    CompletableFuture<Set<String>> result = new CompletableFuture<>();
+    loop.schedule(SECONDS.toNanos(10), () -> result.complete(answers));
+    return result;
+  }
+
+  private void readLinearizableView(int nodeId, Set<String> answers) {
+    var _ =
+        fleet
+            .getNode(nodeId)
+            .getService()
+            .thenCompose(StoreService::openLinearizableView)
+            .thenAccept(
+                view -> {
+                  try (view) {
+                    var row = view.getRow("key".getBytes(UTF_8));
+                    answers.add("etcd: " + (row == null ? null : new String(row.value(), UTF_8)));
+                  }
+                });
+  }
+
+  private static void readMirror(Mirror mirror, Set<String> answers) {
+    try {
+      answers.add("mirror: " + mirror.read(view -> view.get(ROWS, "key")).value().orElse(null));
+    } catch (RevmirrorException _) {
+      // A refusal is no answer.
+    }
   }
 
   private void restartWithOldDisk(SimulatedDisk.Image oldDisk, List<Integer> startedIds)
