@@ -47,7 +47,7 @@ final class WatchCommand extends Subcommand {
       paramLabel = "POSITION",
       description =
           "Start after this position of an earlier watch, or after this revision. Default: the current one.")
-  String start = "0";
+  @Nullable String start;
 
   @Option(names = "--previous", description = "Also print the row that each change replaced.")
   boolean showsPreviousRows;
@@ -113,15 +113,16 @@ final class WatchCommand extends Subcommand {
             .withKeyspaces(keyspaces.toArray(String[]::new))
             .withPreviousRows(showsPreviousRows)
             .withBackupDirectory(backupDirectory);
+    if (start == null) {
+      return options;
+    }
     try {
-      if (start.contains(":")) {
-        return options.withStartAfter(FeedPosition.parse(start));
-      }
-      long revision = Long.parseLong(start.strip());
-      return revision == 0 ? options : options.withStartAfter(revision);
+      return start.contains(":")
+          ? options.withStartAfter(FeedPosition.parse(start))
+          : options.withStartAfter(Long.parseLong(start.strip()));
     } catch (IllegalArgumentException e) {
       throw new UsageException(
-          "--after must be a position (REVISION:EPOCH:CLUSTER_ID) or a revision that is not negative: '"
+          "--after must be a position (REVISION:EPOCH:CLUSTER_ID) or a revision of at least 1, which is that of an empty store: '"
               + start
               + "'",
           e);

@@ -117,4 +117,18 @@ class WatchCommandTest {
           .contains("FUTURE_REVISION");
     }
   }
+
+  @Test
+  void revisionZeroIsRefusedInsteadOfSkippingTheEarlierCommits(@TempDir Path directory)
+      throws IOException {
+    try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 1)) {
+      CommandRun watch = CommandRun.startWithJson(cluster.getEndpoints(), "watch --after=0");
+      await()
+          .atMost(60, SECONDS)
+          .until(() -> watch.exitCode().isDone() || !watch.errorOutput().toString().isEmpty());
+
+      assertThat(watch.errorOutput().toString()).doesNotContain("watching after");
+      assertThat(watch.waitForJson(2).get("message").asText()).contains("at least 1", "'0'");
+    }
+  }
 }
