@@ -1,8 +1,10 @@
 package io.revmirror.cli.admin;
 
+import io.revmirror.cli.command.TerminalText;
 import io.revmirror.cli.command.UsageException;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.admin.NodeRole;
 import io.revmirror.protocol.cluster.Member;
 import java.util.Map;
 import picocli.CommandLine.Command;
@@ -70,9 +72,19 @@ final class MemberCommand {
       printResult(
           Map.of("added_id", nodeId),
           isReplica
-              ? "added node %d as a replica".formatted(nodeId)
+              ? "added node %d as a replica%s".formatted(nodeId, describeUnreachableReplica(admin))
               : "added node %d as a %s; now %s"
                   .formatted(nodeId, isLearner ? "learner" : "voter", UPDATE_CONFIGURATION));
+    }
+
+    /** The addition does not wait for a replica that is unreachable. */
+    private String describeUnreachableReplica(AdminClient admin) {
+      return admin.getStatus().join().nodes().stream()
+          .filter(node -> node.id() == nodeId && node.role() == NodeRole.UNREACHABLE)
+          .map(node -> ", but it is unreachable: " + node.detail())
+          .map(TerminalText::escapeControlCharacters)
+          .findFirst()
+          .orElse("");
     }
   }
 

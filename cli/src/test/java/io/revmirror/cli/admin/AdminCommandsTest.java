@@ -96,6 +96,22 @@ class AdminCommandsTest {
   }
 
   @Test
+  void additionOfAReplicaReportsThatItsEndpointIsInAnotherCluster() throws IOException {
+    try (EmbeddedCluster other = EmbeddedCluster.start(directory.resolve("other"), 1)) {
+      Endpoint endpoint = other.getEndpoints().getFirst();
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> runForJson("status").get("cluster_upgraded").asBoolean());
+
+      assertThat(
+              CommandRun.start(cluster.getEndpoints(), "member", "add", 4, endpoint, "--replica")
+                  .waitForOutput())
+          .startsWith("added node 4 as a replica, but it is unreachable: ")
+          .contains(other.getNode(1).getStatus().join().clusterId().toString());
+    }
+  }
+
+  @Test
   void revokeReportsAnIdentityThatNoNodeHasSeen() throws IOException {
     Identity billing = new Identity("billing", Role.WRITER, List.of());
     int followerId = cluster.waitUntilReady() % 3 + 1;
