@@ -53,7 +53,8 @@ final class IndexFieldSyntax {
   }
 
   static Object parseValue(IndexField field, String text) {
-    String message = "'" + text + "' is not a value of field " + formatField(field);
+    String example = field.type() == FieldType.INSTANT ? ", such as 2027-01-08T09:30:00Z" : "";
+    String message = "'" + text + "' is not a value of field " + formatField(field) + example;
     return switch (field.type()) {
       case STRING -> text;
       case BOOLEAN -> {

@@ -13,11 +13,15 @@ import picocli.CommandLine.Parameters;
       "",
       "{\"guards\": [{\"op\": \"mod_revision\", \"key\": \"a\", \"equals\": 7},",
       "            {\"op\": \"absent\", \"key\": \"b\"},",
+      "            {\"op\": \"value\", \"key\": \"ops\", \"field\": \"/state\", \"equals\": \"open\"},",
       "            {\"op\": \"count_at_most\", \"index\": \"by_owner\", \"values\": [\"acme\"], \"count\": 500},",
       "            {\"op\": \"count_at_least\", \"index\": \"by_owner\", \"values\": [\"acme\"], \"count\": 1}],",
       " \"writes\": [{\"op\": \"put\", \"key\": \"b\", \"value\": {\"owner\": \"acme\"}},",
       "            {\"op\": \"delete\", \"key\": \"a\"},",
-      "            {\"op\": \"increment\", \"key\": \"totals\", \"field\": \"/moves\", \"by\": 1}]}"
+      "            {\"op\": \"increment\", \"key\": \"totals\", \"field\": \"/moves\", \"by\": 1},",
+      "            {\"op\": \"patch\", \"key\": \"ops\", \"value\": {\"title\": \"Operations\", \"draft\": null}},",
+      "            {\"op\": \"add_to_set\", \"key\": \"ops\", \"field\": \"/members\", \"value\": \"ann\"},",
+      "            {\"op\": \"remove_from_set\", \"key\": \"ops\", \"field\": \"/members\", \"value\": \"bob\"}]}"
     })
 final class TransactionCommand extends WriteCommand {
   @Parameters(paramLabel = "FILE", description = "The transaction, or - for standard input.")

@@ -126,7 +126,7 @@ public final class HistoryCommand extends Subcommand {
     return TerminalText.escapeControlCharacters(
             "%s: %d changes in revisions %d to %d, from %s to %s%s"
                 .formatted(
-                    activity.identity(),
+                    activity.identity().isEmpty() ? "(the store)" : activity.identity(),
                     activity.changeCount(),
                     activity.fromRevision(),
                     activity.toRevision(),

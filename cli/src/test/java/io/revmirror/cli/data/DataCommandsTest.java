@@ -2,6 +2,7 @@ package io.revmirror.cli.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.revmirror.cli.CommandRun;
 import io.revmirror.cli.Main;
@@ -251,6 +252,21 @@ class DataCommandsTest {
 
     assertThat(Json.MAPPER.readTree(output.toString()).get("rows").size())
         .isLessThan(LARGE_SCAN_ROW_COUNT / 10);
+  }
+
+  @Test
+  void transactionHelpShowsEveryOperation() {
+    String help = CommandRun.start(cluster.getEndpoints(), "txn", "--help").waitForOutput();
+
+    assertThat(List.of(TransactionFile.Guard.class, TransactionFile.Write.class))
+        .flatMap(type -> List.of(type.getAnnotation(JsonSubTypes.class).value()))
+        .allSatisfy(subtype -> assertThat(help).contains("\"op\": \"" + subtype.name() + "\""));
+  }
+
+  @Test
+  void tlsDirectoryWithoutCertificatesIsRefusedWithTheExpectedFiles() {
+    assertThat(runForError(1, "get a", "--tls-dir=" + directory))
+        .contains("ca.pem: no such file", "holds ca.pem, cert.pem and key.pem");
   }
 
   private void runFailingScan(PrintWriter output) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.revmirror.cli.CommandRun;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,6 +51,20 @@ class ExpiryCommandsTest extends BackupFixture {
         .map(change -> change.path("expired").asBoolean())
         .containsExactly(false, false, true);
     assertThat(changes.at("/2/reason").asText()).isEqualTo("expired by index expiry");
+    assertThat(
+            CommandRun.start(
+                    cluster.getEndpoints(), "history", "--backup", directory.resolve("backup"))
+                .waitForOutput())
+        .contains("\n(the store): 1 changes");
+  }
+
+  @Test
+  void queryBoundThatIsNoInstantIsRefusedWithAnExample() {
+    runCommand(CREATE).waitForJson(0);
+
+    assertThat(
+            runCommand("index query expiry --to 2031-01-01").waitForJson(1).get("message").asText())
+        .contains("'2031-01-01'", "such as 2027-01-08T09:30:00Z");
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
@@ -173,6 +174,12 @@ public final class PemDecoder {
   private static <T> T readFile(Path file, Decoder<T> decoder) {
     try {
       return decoder.decodeText(Files.readString(file, StandardCharsets.ISO_8859_1));
+    } catch (NoSuchFileException e) {
+      throw new IllegalArgumentException(
+          "cannot read "
+              + file
+              + ": no such file; a TLS directory, such as certs/admin, holds ca.pem, cert.pem and key.pem",
+          e);
     } catch (IOException e) {
       throw new IllegalArgumentException("cannot read " + file + ": " + e, e);
     } catch (GeneralSecurityException | IllegalArgumentException e) {

@@ -131,7 +131,15 @@ final class AccessPolicy {
   }
 
   private @Nullable Failure checkScope(Scope scope) {
-    return identity.canReadScope(scope) ? null : createPrefixDenial(identity);
+    if (identity.canReadScope(scope)) {
+      return null;
+    }
+    return scope.isAll()
+        ? new Failure(
+            ErrorCode.PERMISSION_DENIED,
+            "the request needs all keys, also those outside the key prefixes %s of '%s'; a mirror, feed or watch must name its keyspaces"
+                .formatted(identity.keyPrefixes(), identity.name()))
+        : createPrefixDenial(identity);
   }
 
   private @Nullable Failure checkCommit(CommitRequest commit) {
