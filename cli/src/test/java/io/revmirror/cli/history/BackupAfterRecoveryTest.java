@@ -3,7 +3,6 @@ package io.revmirror.cli.history;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.client.history.BackupArchive;
-import io.revmirror.client.history.ContinuousBackup;
 import io.revmirror.client.history.model.BackupSchedule;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -60,14 +59,7 @@ class BackupAfterRecoveryTest extends BackupFixture {
         .isEqualTo("HISTORY_MISMATCH");
     assertThat(readRows()).containsEntry("role", "revoked");
     assertThat(getErrorCode(runCommand("watch --after=3"))).isEqualTo("HISTORY_MISMATCH");
-    try (ContinuousBackup resumed =
-        ContinuousBackup.start(
-            cluster.getEndpoints(), null, null, backupDirectory, BackupSchedule.DEFAULT)) {
-      assertThat(resumed.getCompletion())
-          .failsWithin(TIMEOUT)
-          .withThrowableThat()
-          .withMessageContaining("HISTORY_MISMATCH");
-    }
+    assertBackupStops();
     assertThat(getErrorCode(runOnBackup("export --time=" + Instant.now())))
         .isIn("FUTURE_REVISION", "PRECONDITION_FAILED");
   }

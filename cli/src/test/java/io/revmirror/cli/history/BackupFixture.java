@@ -143,7 +143,7 @@ abstract class BackupFixture {
   void restoreCluster(String source) throws IOException {
     backup.close();
     cluster.close();
-    Path restored = directory.resolve("restored");
+    Path restored = Files.createTempDirectory(directory, "restored");
     runCommand(
             "restore --node-id=1 --members=1=127.0.0.1:7400 " + source,
             "--data-dir",

@@ -17,9 +17,7 @@ import io.revmirror.engine.disk.SnapshotFileWriter;
 import io.revmirror.engine.snapshot.SnapshotManifest;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.snapshot.BackupAttachment;
-import io.revmirror.server.embedded.EmbeddedCluster;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -46,7 +44,7 @@ class RestoreAfterRecoveryTest extends BackupFixture {
     for (int index = 0; index < restoreCount; index++) {
       Path backupFile = directory.resolve("file-" + index);
       runCommand("backup", backupFile).waitForJson(0);
-      restoreCluster(backupFile, "");
+      restoreCluster(backupFile.toString());
     }
 
     assertTailRevisionIsAmbiguous();
@@ -55,7 +53,7 @@ class RestoreAfterRecoveryTest extends BackupFixture {
   @ParameterizedTest
   @ValueSource(strings = {"", " --revision=" + TAIL_REVISION})
   void continuousBackupAcrossTheRecoveryKeepsTheAmbiguity(String options) throws IOException {
-    restoreCluster(backupDirectory, options);
+    restoreCluster(backupDirectory + options);
 
     assertTailRevisionIsAmbiguous();
   }
@@ -66,14 +64,14 @@ class RestoreAfterRecoveryTest extends BackupFixture {
     startBackup(BackupSchedule.DEFAULT);
     waitUntilSaved();
     backup.close();
-    restoreCluster(backupDirectory, "");
+    restoreCluster(backupDirectory.toString());
 
     assertTailRevisionIsAmbiguous();
   }
 
   @Test
   void stateBeforeTheTailHasNoAmbiguousRevision() throws IOException {
-    restoreCluster(backupDirectory, " --revision=1");
+    restoreCluster(backupDirectory + " --revision=1");
 
     assertThat(client.readAtLeast(1, view -> view.find(ROWS.selectAll())).value()).isEmpty();
     assertRevisionIsOmitted(TAIL_REVISION);
@@ -109,7 +107,7 @@ class RestoreAfterRecoveryTest extends BackupFixture {
     long revision = omitCommitByRestore("first");
     Path backupFile = directory.resolve("second");
     runCommand("backup", backupFile).waitForJson(0);
-    restoreCluster(copyWithoutRanges(backupFile), "");
+    restoreCluster(copyWithoutRanges(backupFile).toString());
 
     // A known issue: journal/bug-restore-confirms-omitted-revision.md.
     ExpectedFailure.assertFails("to raise a throwable", () -> assertRevisionIsOmitted(revision));
@@ -137,7 +135,7 @@ class RestoreAfterRecoveryTest extends BackupFixture {
     Path backupFile = directory.resolve(fileName);
     runCommand("backup", backupFile).waitForJson(0);
     long revision = commitWrites("", "a=revoked");
-    restoreCluster(backupFile, "");
+    restoreCluster(backupFile.toString());
     return revision;
   }
 
@@ -160,21 +158,6 @@ class RestoreAfterRecoveryTest extends BackupFixture {
     }
     assertThatThrownBy(() -> putWithGuard(revision))
         .hasFieldOrPropertyWithValue("code", ErrorCode.GUARD_FAILED);
-  }
-
-  private void restoreCluster(Path source, String options) throws IOException {
-    cluster.close();
-    Path restored = Files.createTempDirectory(directory, "restored");
-    runCommand(
-            "restore --node-id=1 --members=1=127.0.0.1:7400" + options,
-            source,
-            "--data-dir",
-            restored.resolve("node-1/data"),
-            "--marker-dir",
-            restored.resolve("markers"))
-        .waitForJson(0);
-    cluster = EmbeddedCluster.start(restored, 1);
-    reconnectClient();
   }
 
   private void assertTailRevisionIsAmbiguous() {

@@ -17,7 +17,7 @@ import io.revmirror.protocol.commit.Write;
 import io.revmirror.server.session.PendingSessions;
 import io.revmirror.server.validation.CommitException;
 import java.time.Duration;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,13 +26,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CommitOutcomeTest {
   private static final Resolved NOT_COMMITTED = new Resolved(false, 0);
 
-  private final TestLeader leader = new TestLeader(TestLeader.CONFIG);
+  @AutoClose private final TestLeader leader = new TestLeader(TestLeader.CONFIG);
   private final TestSession session = new TestSession(leader);
-
-  @AfterEach
-  void closeLeader() {
-    leader.close();
-  }
 
   @Test
   void resendIsAppliedOnce() {

@@ -15,21 +15,16 @@ import io.revmirror.protocol.commit.Conflict;
 import io.revmirror.protocol.commit.Write;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ConflictDetectionTest {
-  private final TestLeader leader = new TestLeader(TestLeader.CONFIG);
+  @AutoClose private final TestLeader leader = new TestLeader(TestLeader.CONFIG);
   private final TestSession session = new TestSession(leader);
   private final IndexDefinition byOwner =
       session.createIndex(IndexSpec.of("by_owner", "d/", IndexField.ofJson("/owner")));
-
-  @AfterEach
-  void closeLeader() {
-    leader.close();
-  }
 
   @Test
   void readOfTheCatalogConflictsWithTheEndOfABuildButNotWithItsProgress() {

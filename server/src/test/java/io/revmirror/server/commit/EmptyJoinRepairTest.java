@@ -32,7 +32,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -54,13 +54,8 @@ class EmptyJoinRepairTest {
   private static final List<String> VALUES =
       List.of("{'actions':[]}", "{'actions':[{'x':1}]}", "{}", "{'actions':[{'name':'a'}]}");
 
-  private final TestLeader leader = new TestLeader(TestLeader.CONFIG);
+  @AutoClose private final TestLeader leader = new TestLeader(TestLeader.CONFIG);
   private final TestSession session = new TestSession(leader);
-
-  @AfterEach
-  void closeLeader() {
-    leader.close();
-  }
 
   @Test
   void newIndexHasEmptyJoins() {

@@ -11,7 +11,7 @@ import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.commit.Conflict;
 import io.revmirror.protocol.commit.Write;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Reads of an index range in both of its spaces. */
 class IndexedRowsReadTest {
-  private final TestLeader leader = new TestLeader(CommitConfig.DEFAULT);
+  @AutoClose private final TestLeader leader = new TestLeader(CommitConfig.DEFAULT);
   private final TestSession session = new TestSession(leader);
   private final IndexDefinition byOwner =
       session.createIndex(
@@ -39,11 +39,6 @@ class IndexedRowsReadTest {
         .putRow("d/a", "{'owner':'acme'}")
         .putRow("d/g", "{'owner':'globex','site':'x'}")
         .expectCommit();
-  }
-
-  @AfterEach
-  void closeLeader() {
-    leader.close();
   }
 
   @Test

@@ -14,12 +14,10 @@ import io.revmirror.protocol.commit.Conflict;
 import io.revmirror.protocol.commit.RetryTiming;
 import io.revmirror.protocol.commit.Write;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,10 +29,9 @@ class OverlappingRetryLockTest {
   private static final KeyRange ROWS = KeyRange.ofPrefix(Keys.fromString("d/"));
   private static final String VALUE = "{'owner':'acme'}";
 
-  private final TestLeader leader = new TestLeader(CommitConfig.DEFAULT);
+  @AutoClose private final TestLeader leader = new TestLeader(CommitConfig.DEFAULT);
   private final TestSession session = new TestSession(leader);
-  private final Map<Integer, List<Runnable>> actionsByMillis = new HashMap<>();
-  private int nowMillis;
+  private final ActionSchedule schedule = new ActionSchedule(leader);
 
   /** Threads that each repeat one transaction. */
   private final class Workers {
@@ -60,7 +57,8 @@ class OverlappingRetryLockTest {
       this.bodyMillis = bodyMillis;
       this.body = body;
       for (int index = 0; index < threadCount; index++) {
-        scheduleAction(nowMillis + index % 7, () -> runAttempt(nowMillis, null));
+        schedule.addAction(
+            schedule.getNowMillis() + index % 7, () -> runAttempt(schedule.getNowMillis(), null));
       }
     }
 
@@ -75,10 +73,10 @@ class OverlappingRetryLockTest {
           new RetryTiming(
               1000 * bodyMillis,
               1000 * LATENCY_MILLIS,
-              Math.max(0, startMillis + 9000 - nowMillis),
+              Math.max(0, startMillis + 9000 - schedule.getNowMillis()),
               false));
-      scheduleAction(
-          nowMillis + bodyMillis + LATENCY_MILLIS,
+      schedule.addAction(
+          schedule.getNowMillis() + bodyMillis + LATENCY_MILLIS,
           () -> {
             var _ = request.submit().thenAccept(reply -> onReply(startMillis, reply));
           });
@@ -86,21 +84,16 @@ class OverlappingRetryLockTest {
 
     private void onReply(int startMillis, Message reply) {
       commitCount += reply instanceof Committed ? 1 : 0;
-      if (reply instanceof Committed && nowMillis - startMillis > 100) {
-        stalledMillis += nowMillis - startMillis;
+      if (reply instanceof Committed && schedule.getNowMillis() - startMillis > 100) {
+        stalledMillis += schedule.getNowMillis() - startMillis;
       }
-      scheduleAction(
-          nowMillis + 1,
+      schedule.addAction(
+          schedule.getNowMillis() + 1,
           () ->
               runAttempt(
-                  reply instanceof Committed ? nowMillis : startMillis,
+                  reply instanceof Committed ? schedule.getNowMillis() : startMillis,
                   reply instanceof Conflict conflict ? conflict : null));
     }
-  }
-
-  @AfterEach
-  void closeLeader() {
-    leader.close();
   }
 
   @ParameterizedTest
@@ -121,7 +114,7 @@ class OverlappingRetryLockTest {
       String key = "d/" + keyIndex;
       writers.add(new Workers(8, 0, txn -> txn.readKey(key).putRow(key, VALUE)));
     }
-    runUntil(100);
+    schedule.runUntil(100);
 
     Workers reader =
         new Workers(
@@ -139,7 +132,7 @@ class OverlappingRetryLockTest {
               }
               txn.putRow("total", "");
             });
-    runUntil(2100);
+    schedule.runUntil(2100);
 
     assertThat(reader.commitCount).isGreaterThan(10);
     assertThat(reader.attemptCount).isLessThanOrEqualTo(3 * (reader.commitCount + 1));
@@ -167,7 +160,7 @@ class OverlappingRetryLockTest {
               }
               txn.putRow("total", "");
             });
-    runUntil(2000);
+    schedule.runUntil(2000);
 
     assertThat(reader.commitCount).isGreaterThan(10);
     assertThat(reader.attemptCount).isLessThanOrEqualTo(3 * (reader.commitCount + 1));
@@ -181,7 +174,7 @@ class OverlappingRetryLockTest {
     new Workers(2, 0, txn -> txn.putRow("d/6", ""));
     Workers reader =
         new Workers(1, 20, txn -> txn.readRange(Keys.ROW_SPACE, ROWS).putRow("d/5/total", ""));
-    runUntil(2000);
+    schedule.runUntil(2000);
 
     assertThat(reader.commitCount).isGreaterThan(10);
     assertThat(reader.attemptCount).isLessThanOrEqualTo(3 * (reader.commitCount + 1));
@@ -200,10 +193,10 @@ class OverlappingRetryLockTest {
                   new KeyRange(Keys.fromString("d/" + first), Keys.fromString("d/" + (first + 20)));
               txn.readRange(Keys.ROW_SPACE, range).putRow("d/" + (first + random.nextInt(20)), "");
             });
-    runUntil(500);
+    schedule.runUntil(500);
     Workers reader =
         new Workers(1, 50, txn -> txn.readRange(Keys.ROW_SPACE, ROWS).putRow("total", ""));
-    runUntil(10_500);
+    schedule.runUntil(10_500);
 
     assertThat(reader.commitCount).isGreaterThan(10);
     assertThat(writers.commitCount).isGreaterThan(1000);
@@ -248,7 +241,7 @@ class OverlappingRetryLockTest {
           };
       readers.add(new Workers(new TestSession(leader), 1, 200 + 7 * index, body));
     }
-    runUntil(durationMillis);
+    schedule.runUntil(durationMillis);
 
     for (Workers writer : writers) {
       assertThat(writer.commitCount).isGreaterThan(1000);
@@ -283,7 +276,7 @@ class OverlappingRetryLockTest {
         new Workers(1, writerBodyMillis, txn -> txn.readKey("d/1500").putRow("d/1500", ""));
     for (int timeMillis = 0; timeMillis < durationMillis; timeMillis += putIntervalMillis) {
       String key = "d/" + random.nextInt(1000, 2000) + "/other";
-      scheduleAction(
+      schedule.addAction(
           timeMillis,
           () -> {
             var _ = session.beginTransaction().putRow(key, "").submit();
@@ -305,7 +298,7 @@ class OverlappingRetryLockTest {
           };
       readers.add(new Workers(new TestSession(leader), 1, readerBodyMillis + 7 * index, body));
     }
-    runUntil(durationMillis);
+    schedule.runUntil(durationMillis);
 
     assertThat(writer.commitCount).isGreaterThan(500);
     assertThat(readers).allSatisfy(reader -> assertThat(reader.commitCount).isGreaterThan(4));
@@ -325,21 +318,10 @@ class OverlappingRetryLockTest {
               txn.readRange(Keys.ROW_SPACE, new KeyRange(lastKey, ROWS.toExclusive()))
                   .putRow("d/%06d".formatted(rowCount + 1), "");
             });
-    runUntil(2000);
+    schedule.runUntil(2000);
 
     assertThat(appenders.commitCount).isGreaterThan(400);
     assertThat(appenders.attemptCount)
         .isLessThanOrEqualTo(2 * (appenders.commitCount + threadCount));
-  }
-
-  private void scheduleAction(int timeMillis, Runnable action) {
-    actionsByMillis.computeIfAbsent(timeMillis, _ -> new ArrayList<>()).add(action);
-  }
-
-  private void runUntil(int endMillis) {
-    for (; nowMillis < endMillis; nowMillis++) {
-      actionsByMillis.getOrDefault(nowMillis, List.of()).forEach(Runnable::run);
-      leader.commitAll(); // It ends by advancing the time by a millisecond.
-    }
   }
 }

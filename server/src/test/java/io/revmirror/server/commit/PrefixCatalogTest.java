@@ -17,19 +17,14 @@ import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.commit.Write;
 import io.revmirror.server.validation.CommitException;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 class PrefixCatalogTest {
   private static final PrefixEntry FIRST = createEntry("a/", 1);
   private static final PrefixEntry SECOND = createEntry("b/", 2);
 
-  private final TestLeader leader = new TestLeader(TestLeader.CONFIG);
-
-  @AfterEach
-  void closeLeader() {
-    leader.close();
-  }
+  @AutoClose private final TestLeader leader = new TestLeader(TestLeader.CONFIG);
 
   @Test
   void entriesAreSortedReplacedAndDropped() {

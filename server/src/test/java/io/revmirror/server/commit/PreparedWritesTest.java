@@ -9,18 +9,13 @@ import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.protocol.commit.Write;
 import io.revmirror.server.index.IndexVerifier;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 /** Each last request is prepared on a view that lacks the uncommitted requests before it. */
 class PreparedWritesTest {
-  private final TestLeader leader = new TestLeader(TestLeader.CONFIG);
+  @AutoClose private final TestLeader leader = new TestLeader(TestLeader.CONFIG);
   private final TestSession session = new TestSession(leader);
-
-  @AfterEach
-  void closeLeader() {
-    leader.close();
-  }
 
   @Test
   void insertIsCreatedAtItsFinalRevisionAndUpdateKeepsItsCreateRevision() {

@@ -22,14 +22,14 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RetryLockTest {
-  private final TestLeader leader = new TestLeader(TestLeader.CONFIG);
+  @AutoClose private final TestLeader leader = new TestLeader(TestLeader.CONFIG);
   private final TestSession session = new TestSession(leader);
   private final IndexDefinition byOwner =
       session.createIndex(IndexSpec.of("by_owner", "d/", IndexField.ofJson("/owner")));
@@ -39,11 +39,6 @@ class RetryLockTest {
   @BeforeEach
   void changeTheEntry() {
     addDevice(session.beginTransaction()).expectCommit();
-  }
-
-  @AfterEach
-  void closeLeader() {
-    leader.close();
   }
 
   @Test

@@ -13,7 +13,7 @@ import io.revmirror.protocol.commit.Write;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 class SchemaTest {
@@ -21,13 +21,8 @@ class SchemaTest {
   private static final String AT_LEAST_1 = "{\"properties\":{\"n\":{\"minimum\":1}}}";
   private static final int LARGE_ROW_COUNT = 20_000;
 
-  private final TestLeader leader = new TestLeader(TestLeader.CONFIG);
+  @AutoClose private final TestLeader leader = new TestLeader(TestLeader.CONFIG);
   private final TestSession session = new TestSession(leader);
-
-  @AfterEach
-  void closeLeader() {
-    leader.close();
-  }
 
   @Test
   void putsIncrementsAndProceduresAreChecked() {

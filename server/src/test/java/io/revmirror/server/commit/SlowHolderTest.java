@@ -9,11 +9,9 @@ import io.revmirror.protocol.commit.Conflict;
 import io.revmirror.protocol.commit.RetryTiming;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,11 +22,10 @@ class SlowHolderTest {
   private static final int TIMEOUT_MILLIS = 9000;
   private static final int FAST_LATENCY_MILLIS = 2;
 
-  private final TestLeader leader = new TestLeader(CommitConfig.DEFAULT);
+  @AutoClose private final TestLeader leader = new TestLeader(CommitConfig.DEFAULT);
   private final TestSession session = new TestSession(leader);
-  private final Map<Integer, List<Runnable>> actionsByMillis = new HashMap<>();
+  private final ActionSchedule schedule = new ActionSchedule(leader);
   private final SplittableRandom random = new SplittableRandom(1);
-  private int nowMillis;
 
   /**
    * Transactions with one body time and latency, which read {@code readKeys} and write the first.
@@ -50,7 +47,7 @@ class SlowHolderTest {
     Series startAtRate(double ratePerSecond, int durationMillis) {
       for (; startedCount < ratePerSecond * durationMillis / 1000; startedCount++) {
         int startMillis = random.nextInt(durationMillis);
-        scheduleAction(startMillis, () -> runAttempt(startMillis, null));
+        schedule.addAction(startMillis, () -> runAttempt(startMillis, null));
       }
       return this;
     }
@@ -67,11 +64,11 @@ class SlowHolderTest {
       if (conflict != null) {
         request.useGrant(conflict);
       }
-      int windowMillis = Math.max(0, startMillis + TIMEOUT_MILLIS - nowMillis);
+      int windowMillis = Math.max(0, startMillis + TIMEOUT_MILLIS - schedule.getNowMillis());
       request.reportTiming(
           new RetryTiming(1000 * bodyMillis, 1000 * latencyMillis, windowMillis, false));
-      scheduleAction(
-          nowMillis + bodyMillis + latencyMillis,
+      schedule.addAction(
+          schedule.getNowMillis() + bodyMillis + latencyMillis,
           () -> {
             var _ = request.submit().thenAccept(reply -> onReply(startMillis, reply));
           });
@@ -79,23 +76,19 @@ class SlowHolderTest {
 
     private void onReply(int startMillis, Message reply) {
       if (reply instanceof Committed) {
-        latenciesMillis.add(nowMillis - startMillis);
-      } else if (reply instanceof Conflict conflict && nowMillis < startMillis + TIMEOUT_MILLIS) {
+        latenciesMillis.add(schedule.getNowMillis() - startMillis);
+      } else if (reply instanceof Conflict conflict
+          && schedule.getNowMillis() < startMillis + TIMEOUT_MILLIS) {
         runAttempt(startMillis, conflict);
       }
     }
-  }
-
-  @AfterEach
-  void closeLeader() {
-    leader.close();
   }
 
   @Test
   void slowBodiesCommitAtTheirSecondAttempt() {
     Series fast = new Series(0, FAST_LATENCY_MILLIS, "hot").startAtRate(20, 20_000);
     Series slow = new Series(300, FAST_LATENCY_MILLIS, "hot").startAtRate(0.3, 20_000);
-    runUntil(30_000);
+    schedule.runUntil(30_000);
 
     assertThat(slow.latenciesMillis).hasSize(slow.startedCount);
     assertThat(slow.attemptCount).isLessThanOrEqualTo(2 * slow.startedCount);
@@ -107,7 +100,7 @@ class SlowHolderTest {
   void excessOfSlowBodiesTakesAboutAQuarterOfTheTime() {
     Series fast = new Series(0, FAST_LATENCY_MILLIS, "hot").startAtRate(20, 30_000);
     Series slow = new Series(300, FAST_LATENCY_MILLIS, "hot").startAtRate(5, 30_000);
-    runUntil(31_000);
+    schedule.runUntil(31_000);
 
     assertThat(slow.latenciesMillis).hasSizeBetween(22, 30);
     assertThat(fast.getPercentileMillis(65)).isLessThan(10);
@@ -121,7 +114,7 @@ class SlowHolderTest {
       fast.add(new Series(0, FAST_LATENCY_MILLIS, "hot" + index).startAtRate(10, 8000));
       slow.add(new Series(300, FAST_LATENCY_MILLIS, "hot" + index).startAtRate(1, 8000));
     }
-    runUntil(8500);
+    schedule.runUntil(8500);
 
     assertThat(fast.stream().flatMap(series -> series.latenciesMillis.stream()))
         .hasSize(5120)
@@ -136,7 +129,7 @@ class SlowHolderTest {
     new Series(0, FAST_LATENCY_MILLIS, "other").startAtRate(100, 10_000);
     Series medium = new Series(10, FAST_LATENCY_MILLIS, "hot").startAtRate(20, 10_000);
     new Series(300, FAST_LATENCY_MILLIS, "hot").startAtRate(0.5, 10_000);
-    runUntil(15_000);
+    schedule.runUntil(15_000);
 
     assertThat(medium.getPercentileMillis(100)).isLessThan(400);
   }
@@ -147,7 +140,7 @@ class SlowHolderTest {
         .forEach(key -> new Series(0, FAST_LATENCY_MILLIS, key).startAtRate(50, 2000));
     Series slow =
         new Series(300, FAST_LATENCY_MILLIS, "report", "a", "b", "c").startAtRate(1, 1000);
-    runUntil(2000);
+    schedule.runUntil(2000);
 
     assertThat(slow.latenciesMillis).hasSize(1);
     assertThat(slow.attemptCount).isEqualTo(2);
@@ -157,7 +150,7 @@ class SlowHolderTest {
   @CsvSource({"50, 2", "0, 52"})
   void equallySlowWritersAreNotLimited(int bodyMillis, int latencyMillis) {
     Series slow = new Series(bodyMillis, latencyMillis, "hot").startAtRate(40, 1000);
-    runUntil(2500);
+    schedule.runUntil(2500);
 
     assertThat(slow.latenciesMillis).hasSize(40);
     assertThat(slow.attemptCount).isLessThan(80);
@@ -168,7 +161,7 @@ class SlowHolderTest {
   void slowClientCommitsAndDelaysFewOthers(int latencyMillis) {
     Series fast = new Series(0, FAST_LATENCY_MILLIS, "hot").startAtRate(47.5, 20_000);
     Series slow = new Series(0, latencyMillis, "hot").startAtRate(5, 20_000);
-    runUntil(21_000);
+    schedule.runUntil(21_000);
 
     assertThat(slow.latenciesMillis).hasSize(slow.startedCount);
     assertThat(fast.getPercentileMillis(95)).isLessThan(15);
@@ -183,7 +176,7 @@ class SlowHolderTest {
       fast.add(new Series(0, FAST_LATENCY_MILLIS, "hot" + index).startAtRate(47.5, 4000));
       slow.add(new Series(0, latencyMillis, "hot" + index).startAtRate(2.5, 4000));
     }
-    runUntil(4500);
+    schedule.runUntil(4500);
 
     List<Integer> latenciesMillis =
         fast.stream().flatMap(series -> series.latenciesMillis.stream()).sorted().toList();
@@ -202,7 +195,7 @@ class SlowHolderTest {
       fast.add(new Series(0, FAST_LATENCY_MILLIS, "hot" + index).startAtRate(47.5, 30_000));
       slow.add(new Series(0, latencyMillis, "hot" + index).startAtRate(2.5, 30_000));
     }
-    runUntil(40_000);
+    schedule.runUntil(40_000);
 
     assertThat(fast).allMatch(series -> series.latenciesMillis.size() == series.startedCount);
     int commitCount = slow.stream().mapToInt(series -> series.latenciesMillis.size()).sum();
@@ -235,16 +228,5 @@ class SlowHolderTest {
             .submit();
     leader.commitAll();
     assertThat(write.resultNow()).isInstanceOf(Committed.class);
-  }
-
-  private void scheduleAction(int timeMillis, Runnable action) {
-    actionsByMillis.computeIfAbsent(timeMillis, _ -> new ArrayList<>()).add(action);
-  }
-
-  private void runUntil(int endMillis) {
-    for (; nowMillis < endMillis; nowMillis++) {
-      actionsByMillis.getOrDefault(nowMillis, List.of()).forEach(Runnable::run);
-      leader.commitAll(); // It ends by advancing the time by a millisecond.
-    }
   }
 }
