@@ -4,10 +4,16 @@ import static io.revmirror.etcd.EtcdConnection.toBytes;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
+import io.grpc.CallOptions;
+import io.grpc.ManagedChannel;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
 import io.grpc.StatusException;
 import io.grpc.stub.BlockingClientCall;
+import io.grpc.stub.ClientCalls;
 import io.revmirror.client.BulkWriter;
 import io.revmirror.client.CommitResult;
 import io.revmirror.client.Mirror;
@@ -15,6 +21,7 @@ import io.revmirror.client.ReadResult;
 import io.revmirror.client.Table;
 import io.revmirror.client.View;
 import io.revmirror.client.admin.AdminClient;
+import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.Keys;
@@ -24,9 +31,11 @@ import io.revmirror.etcd.api.DeleteRangeRequest;
 import io.revmirror.etcd.api.HealthCheckRequest;
 import io.revmirror.etcd.api.HealthCheckResponse;
 import io.revmirror.etcd.api.HealthGrpc;
+import io.revmirror.etcd.api.KVGrpc;
 import io.revmirror.etcd.api.MaintenanceGrpc;
 import io.revmirror.etcd.api.MemberStatusRequest;
 import io.revmirror.etcd.api.PutRequest;
+import io.revmirror.etcd.api.PutResponse;
 import io.revmirror.etcd.api.RangeRequest;
 import io.revmirror.etcd.api.RangeResponse;
 import io.revmirror.etcd.api.TxnRequest;
@@ -74,6 +83,26 @@ class EtcdServerTest {
     mirror.close();
     etcd.close();
     cluster.close();
+  }
+
+  /** jetcd's election client calls this service. An empty request is enough to find it. */
+  @Test
+  void electionServiceExists() {
+    MethodDescriptor<PutRequest, PutResponse> method =
+        KVGrpc.getPutMethod().toBuilder().setFullMethodName("v3electionpb.Election/Leader").build();
+    ManagedChannel channel = PolledWatch.openChannel(cluster.getAddress(followerId));
+    Throwable failure =
+        catchThrowable(
+            () ->
+                ClientCalls.blockingUnaryCall(
+                    channel, method, CallOptions.DEFAULT, PutRequest.getDefaultInstance()));
+    channel.shutdownNow();
+
+    ExpectedFailure.assertFails(
+        "UNIMPLEMENTED",
+        () ->
+            assertThat(Status.fromThrowable(failure).getCode())
+                .isNotEqualTo(Status.Code.UNIMPLEMENTED));
   }
 
   @Test
