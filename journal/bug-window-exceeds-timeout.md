@@ -29,4 +29,4 @@ fixes that in the simulation, but is a congestion controller, and was not adopte
 Code takes no time in the simulation, so this does not exclude a stall that needs the higher CPU cost of retries. The benchmark on 32 cores was not repeated.
 
 **Tests.** `GoodputTest`. `slowLinkStaysFullyUsedAtTwiceItsCapacity` fails without the first rule, and `requestsThatAreQueuedBeyondTheReplyTimeoutAreStillSaved` failed before both.
-`slowLinkStaysFullyUsedAtElevenTimesItsCapacity` is an expected failure.
+`slowLinkStaysFullyUsedAtElevenTimesItsCapacity` was an expected failure until that later fix.

@@ -7,7 +7,7 @@ transactions. The suspects were the compilers, waiters for hot keys that fill th
 
 ## The trace
 
-[`trace-load-change`](drivers/trace-load-change) lines up each stage of the transactions with the processor time of each group of threads. This is cbba0767, which is
+[`trace-load-change`](drivers/trace-load-change) lines up each stage of the transactions with the processor time of each group of threads. This is
 [`time-slices.patch`](patches/time-slices.patch) on 9035d52c, with no variant, on 32 cores whose host withheld 44 s. The burst is seconds 5 to 8, and the leader is killed at 7.
 
 ```sh
@@ -62,7 +62,7 @@ One run each. The second group had [coded values](#coded-values), and ran on ano
 
 ## The saturated fleet
 
-`fleet --mirrors 60 --warm-up-seconds 70 --seconds 40` at 30adb6bb, before coded values; the host withheld 1 s. It failed 151 transactions and kept its leader. The p99 of every fifth second was
+`fleet --mirrors 60 --warm-up-seconds 70 --seconds 40` on a prototype from before coded values, which was not kept; the host withheld 1 s. It failed 151 transactions and kept its leader. The p99 of every fifth second was
 6,552, 6,191, 4,261, 835, 168, 118, 115 and 88 ms: the lock queues fill while the mirrors compile in the warm-up, and drain by second 20. Afterward an attempt takes about 11 ms, against a `bound_p99_ms` of 7.2.
 The generators take 13.5 cores, the mirrors' loops 5.2, the nodes 6.3, and 3.3 are idle.
 
