@@ -31,7 +31,10 @@ Without TLS there are no identities, and nothing changes.
 clients ignore revoked nodes: a reinstated node may be the leader. A client that ignores a node therefore makes a quorum read twice a second.
 
 **Limits.** A node without a majority sends checkpoints and log entries to any `node` certificate that it does not know as revoked, because a cold start needs that.
-A deposed leader may name a changed key in a conflict until it steps down.
+
+A conflict, and the refusal of a hot key, need no majority. So a leader that resumed after a pause could name a changed key to a revoked writer before its first tick; this was found by reading, and not reproduced.
+Those replies now omit the key under the same rule, since a client needs it only for a message. Refusing all commits of an unconfirmed leader would also hide that there was a conflict, which the
+writer could have seen before its revocation, but would delay the first commits after every outage of 2 s. `AccessPolicyTest` covers the filter.
 
 **Tests.** `IdentityRevocationTest` for nodes, `RevocationListTest` for clients, and `RevokedWriterTest` for queued commits.
 `SnapshotTransferTest` and `ConnectionViewsTest` cover the check just before a chunk or a scan is sent.

@@ -13,6 +13,7 @@ import io.revmirror.protocol.admin.StatusRequest;
 import io.revmirror.protocol.cluster.ForwardedPayload;
 import io.revmirror.protocol.cluster.LinkProbe;
 import io.revmirror.protocol.commit.CommitRequest;
+import io.revmirror.protocol.commit.Conflict;
 import io.revmirror.protocol.commit.Guard;
 import io.revmirror.protocol.commit.MirrorProgress;
 import io.revmirror.protocol.commit.OpenSession;
@@ -40,6 +41,7 @@ import io.revmirror.protocol.stream.StreamDemand;
 import io.revmirror.protocol.stream.Subscribe;
 import io.revmirror.protocol.trace.TraceRequest;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +54,12 @@ final class AccessPolicy {
   private final Identity identity;
   private final Supplier<IndexCatalog> catalogSupplier;
 
-  AccessPolicy(Identity identity, Supplier<IndexCatalog> catalogSupplier) {
+  /** False if the identity is revoked, or this node may lack its revocation. Thread-safe. */
+  private final BooleanSupplier canSendRows;
+
+  AccessPolicy(
+      Identity identity, Supplier<IndexCatalog> catalogSupplier, BooleanSupplier canSendRows) {
+    this.canSendRows = canSendRows;
     this.identity = identity;
     this.catalogSupplier = catalogSupplier;
   }
@@ -117,8 +124,20 @@ final class AccessPolicy {
     };
   }
 
-  /** Returns the reply to a commit without the name of an index that the identity cannot read. */
+  /**
+   * Returns the reply to a commit without the name of an index that the identity cannot read. A
+   * conflict and a hot key's refusal need no majority, so a deposed leader can send them: they name
+   * their key only while {@link #canSendRows}.
+   */
   Message filterReply(Message reply) {
+    if (reply instanceof Conflict conflict && !canSendRows.getAsBoolean()) {
+      return conflict.withoutKey();
+    }
+    if (reply instanceof Failure failure
+        && failure.code() == ErrorCode.OVERLOADED
+        && !canSendRows.getAsBoolean()) {
+      return new Failure(ErrorCode.OVERLOADED, "the leader is overloaded");
+    }
     return reply instanceof Failure failure && !identity.canReadAll()
         ? new Failure(
             failure.code(), IndexNameFilter.filterNames(failure.message(), this::canReadIndexNamed))

@@ -92,7 +92,9 @@ final class ClientConnection {
     fence = store.getAdmin().createFence();
     probes = new ProbeTracker(store, connection, clientName, this::addStreamDemand);
     dispatcher = store.getCommitDispatcher();
-    accessPolicy = new AccessPolicy(connection.getIdentity(), store::getCatalog);
+    accessPolicy =
+        new AccessPolicy(
+            connection.getIdentity(), store::getCatalog, () -> findRowRefusal() == null);
     rowGate =
         new RowGate(
             store, connection.getIdentity(), connection.getEventLoop(), this::onConfirmationEnded);
