@@ -12,8 +12,8 @@ import java.util.Set;
  * not depend on any measured delay. A client may use less of it. Thread-safe.
  */
 final class WindowAllocator {
-  /** Enough for 160,000 transactions a second at a latency of 10 ms, after rounding down. */
-  private static final int TOTAL_SIZE = 2048;
+  /** Enough for 120,000 transactions a second at a latency of 7 ms, after rounding down. */
+  private static final int TOTAL_SIZE = 1024;
 
   private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(250);
 

@@ -11,7 +11,7 @@ class WindowAllocatorTest {
   private final WindowAllocator allocator = new WindowAllocator();
 
   @ParameterizedTest
-  @CsvSource({"1, 512", "8, 256", "9, 224", "41, 48", "60, 32", "300, 16"})
+  @CsvSource({"1, 512", "8, 128", "9, 112", "41, 24", "60, 16", "300, 16"})
   void busyClientsShareOneTotal(int clientCount, int expectedSize) {
     addBusyClients(clientCount);
 
@@ -20,7 +20,7 @@ class WindowAllocatorTest {
 
   @Test
   void clientCountsUntilTheEndOfTheNextInterval() {
-    addBusyClients(60);
+    addBusyClients(30);
 
     assertThat(allocator.allocateWindow(0, MILLISECONDS.toNanos(499))).isEqualTo(32);
     assertThat(allocator.allocateWindow(0, MILLISECONDS.toNanos(500))).isEqualTo(512);
