@@ -3,13 +3,17 @@ package io.revmirror.server.service;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.revmirror.protocol.commit.CommitWindow;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Divides a fixed number of transactions among the busy clients. That bounds every queue between a
  * body and its visibility, wherever the bottleneck is, and with it the age of reads. The size does
  * not depend on any measured delay. A client may use less of it. Thread-safe.
+ *
+ * <p>Each client gets an equal share, or its share of the previous interval's requests if that is
+ * larger. So a batch job is not held to the rate of one mirror, and the shares sum to less than
+ * twice the total. See journal/burst-admission.md.
  */
 final class WindowAllocator {
   /** Enough for 120,000 transactions a second at a latency of 7 ms, after rounding down. */
@@ -17,20 +21,42 @@ final class WindowAllocator {
 
   private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(250);
 
-  private final Set<Long> busyClientIds = new HashSet<>();
-  private int previousBusyCount;
+  /** The requests of busy clients in one interval. */
+  private static final class RequestCounts {
+    private final Map<Long, Integer> countsByClientId = new HashMap<>();
+    private int totalCount;
+
+    void addRequest(long clientId) {
+      countsByClientId.merge(clientId, 1, Integer::sum);
+      totalCount++;
+    }
+
+    int getClientCount() {
+      return countsByClientId.size();
+    }
+
+    int computeProportionalShare(long clientId) {
+      long count = countsByClientId.getOrDefault(clientId, 0);
+      return count == 0 ? 0 : (int) (TOTAL_SIZE * count / totalCount);
+    }
+  }
+
+  private RequestCounts currentCounts = new RequestCounts();
+  private RequestCounts previousCounts = new RequestCounts();
   private long interval;
 
-  /** Returns the size of each client's window, rounded to three bits so that it rarely changes. */
+  /** Counts a request. Returns its client's window, rounded to three bits so it rarely changes. */
   synchronized int allocateWindow(long busyClientId, long nowNanos) {
     long currentInterval = Math.floorDiv(nowNanos, INTERVAL_NANOS);
-    if (busyClientIds.isEmpty() || currentInterval > interval) {
-      previousBusyCount = currentInterval == interval + 1 ? busyClientIds.size() : 0;
+    if (currentCounts.getClientCount() == 0 || currentInterval > interval) {
+      previousCounts = currentInterval == interval + 1 ? currentCounts : new RequestCounts();
+      currentCounts = new RequestCounts();
       interval = currentInterval;
-      busyClientIds.clear();
     }
-    busyClientIds.add(busyClientId);
-    int share = TOTAL_SIZE / Math.max(previousBusyCount, busyClientIds.size());
+    currentCounts.addRequest(busyClientId);
+    int equalShare =
+        TOTAL_SIZE / Math.max(previousCounts.getClientCount(), currentCounts.getClientCount());
+    int share = Math.max(equalShare, previousCounts.computeProportionalShare(busyClientId));
     int step = Math.max(1, Integer.highestOneBit(share) / 4);
     return Math.clamp(share - share % step, CommitWindow.MIN_SIZE, CommitWindow.MAX_SIZE);
   }

@@ -26,6 +26,22 @@ class WindowAllocatorTest {
     assertThat(allocator.allocateWindow(0, MILLISECONDS.toNanos(500))).isEqualTo(512);
   }
 
+  @Test
+  void clientWithMoreRequestsGetsItsProportionUntilItSendsFewer() {
+    int writerId = 100;
+    addBusyClients(30);
+    for (int count = 0; count < 10; count++) {
+      allocator.allocateWindow(writerId, 0);
+    }
+
+    long secondIntervalNanos = MILLISECONDS.toNanos(250);
+    assertThat(allocator.allocateWindow(writerId, secondIntervalNanos)).isEqualTo(256);
+    for (int clientId = 0; clientId < 31; clientId++) {
+      assertThat(allocator.allocateWindow(clientId, secondIntervalNanos)).isEqualTo(32);
+    }
+    assertThat(allocator.allocateWindow(writerId, MILLISECONDS.toNanos(500))).isEqualTo(32);
+  }
+
   private void addBusyClients(int clientCount) {
     for (int clientId = 0; clientId < clientCount; clientId++) {
       allocator.allocateWindow(clientId, 0);
