@@ -168,6 +168,9 @@ public final class ChangeCursor {
     if (origins == null) {
       origins = OriginSection.readOrigins(batch);
     }
+    if (commitIndex >= origins.size()) {
+      throw new MalformedDataException(batch + " has more commits than its commitCount");
+    }
     return origins.get(commitIndex);
   }
 

@@ -87,9 +87,12 @@ public final class OriginSection {
   /** Returns the time of the commits of {@code batch}, if it has a section. */
   public static OptionalLong readTimeMillis(ChangeBatch batch) {
     byte[] metadata = batch.getMetadata();
-    return Keys.hasPrefix(metadata, MARKER)
-        ? OptionalLong.of(new ByteReader(metadata, MARKER.length, Long.BYTES).readLong())
-        : OptionalLong.empty();
+    if (!Keys.hasPrefix(metadata, MARKER)) {
+      return OptionalLong.empty();
+    }
+    ByteReader reader = new ByteReader(metadata);
+    reader.skipBytes(MARKER.length);
+    return OptionalLong.of(reader.readLong());
   }
 
   /** Returns a reader of the metadata that follows the section. */

@@ -5,6 +5,7 @@ import io.revmirror.engine.batch.ChangeType;
 import io.revmirror.engine.batch.LeaseChange;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.engine.model.Lease;
 import io.revmirror.engine.model.StoredRow;
 import java.nio.ByteBuffer;
@@ -76,8 +77,12 @@ public final class LeaseTable {
     if (encoded.length > 0) {
       ByteReader reader = new ByteReader(encoded);
       reader.readList(Lease::readFrom).forEach(lease -> leasesById.put(lease.id(), lease));
-      reader.readList(LeaseTable::readAttachment).forEach(this::addAttachment);
+      List<Attachment> attachments = reader.readList(LeaseTable::readAttachment);
+      attachments.forEach(this::addAttachment);
       reader.requireEnd();
+      if (keyCount != attachments.size()) {
+        throw new MalformedDataException("the lease table attaches a key twice");
+      }
     }
   }
 

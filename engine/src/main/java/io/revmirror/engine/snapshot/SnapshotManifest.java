@@ -81,6 +81,11 @@ public record SnapshotManifest(
             reader.readBytes(),
             version == FORMAT_VERSION ? KeyspaceTable.EMPTY : KeyspaceTable.readFrom(reader));
     reader.requireEnd();
+    try {
+      var _ = manifest.catalog.prefixes().getKeyspaces();
+    } catch (IllegalArgumentException e) {
+      throw new MalformedDataException("invalid prefix catalog: " + e.getMessage(), e);
+    }
     return manifest;
   }
 
