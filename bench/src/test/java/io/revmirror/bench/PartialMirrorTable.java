@@ -24,10 +24,14 @@ public final class PartialMirrorTable {
   private PartialMirrorTable() {}
 
   /**
-   * Takes the endpoints, the keyspace, the number of intervals and, optionally, a cache directory.
+   * Takes the endpoints, the keyspace or {@code all} for a full mirror, the number of intervals
+   * and, optionally, a cache directory.
    */
   public static void main(String[] arguments) throws IOException, InterruptedException {
-    MirrorBuilder builder = Mirror.builder().endpoints(arguments[0]).keyspaces(arguments[1]);
+    MirrorBuilder builder = Mirror.builder().endpoints(arguments[0]);
+    if (!arguments[1].equals("all")) {
+      builder.keyspaces(arguments[1]);
+    }
     if (arguments.length > 3) {
       builder.cacheDirectory(Path.of(arguments[3]));
     }
@@ -41,7 +45,8 @@ public final class PartialMirrorTable {
         MirrorStatistics initial = mirror.getStatistics();
         Thread.sleep(INTERVAL);
         System.out.printf(
-            "%d bytes/s, millicores: %s%n",
+            "%d MB off-heap, %d bytes/s, millicores: %s%n",
+            mirror.getStatistics().memoryBytes() / 1_000_000,
             (mirror.getStatistics().streamBytes() - initial.streamBytes()) / INTERVAL.toSeconds(),
             formatUsage(readCpuNanos(), initialNanos, (double) INTERVAL.toNanos() / 1000));
       }
