@@ -27,7 +27,8 @@ import picocli.CommandLine.Option;
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
     sortOptions = false,
-    description = "Record clients under load and faults, and check the record against P1-P11.")
+    description =
+        "Record clients under load and faults, and check the record against the guarantees.")
 public final class FaultTestCommand implements Callable<Integer> {
   @Option(names = "--faults", description = "Number of faults to inject.")
   int faultCount = 100;

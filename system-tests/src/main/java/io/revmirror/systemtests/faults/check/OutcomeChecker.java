@@ -34,6 +34,13 @@ final class OutcomeChecker {
           "a lease ended before its time",
           lease);
     }
+    for (Event.RestoredFeed feed : history.getEvents(Event.RestoredFeed.class)) {
+      verdict.recordCheck(
+          Promise.COMPLETE_NOTIFICATIONS,
+          feed.answer().equals("HISTORY_MISMATCH"),
+          "a restored cluster did not refuse a feed position of the original one",
+          feed);
+    }
     for (Event.ForbiddenRequest request : history.getEvents(Event.ForbiddenRequest.class)) {
       verdict.recordCheck(
           Promise.ACCESS_CONTROL, request.wasDenied(), "a forbidden request succeeded", request);
@@ -75,6 +82,14 @@ final class OutcomeChecker {
           key,
           revision,
           write.revision());
+    }
+    verdict.addStatistic("bulk rows refused", write.refusedKeys().size());
+    for (String key : write.refusedKeys()) {
+      verdict.recordCheck(
+          Promise.P9_NO_QUEUEING,
+          history.getCommitRevision(key) == 0,
+          "a bulk row outside the saved ranges took effect",
+          key);
     }
   }
 

@@ -157,6 +157,17 @@ final class RealTimeChecker {
   }
 
   private void checkQuorumLoss(Event.QuorumLoss loss) {
+    List<Event.LeaseRenewal> renewals =
+        history.getEvents(Event.LeaseRenewal.class).stream()
+            .filter(renewal -> renewal.startNanos() > loss.startNanos())
+            .filter(renewal -> renewal.endNanos() < loss.endNanos())
+            .toList();
+    verdict.recordCheck(
+        Promise.P16_LEASE,
+        renewals.isEmpty(),
+        "a lease was renewed without a majority",
+        loss,
+        renewals);
     for (Event.Call call : calls) {
       if (call.endNanos() >= loss.endNanos()) {
         continue;

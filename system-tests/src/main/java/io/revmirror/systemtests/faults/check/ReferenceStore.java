@@ -65,11 +65,18 @@ final class ReferenceStore {
 
   private static @Nullable RowState createRow(
       @Nullable RowState oldRow, Mutation write, long revision) {
-    String value = write.value();
-    if (write.delta() != 0) {
-      long oldCount = oldRow == null ? 0 : Long.parseLong(oldRow.value().replaceAll("\\D", ""));
-      value = "{\"count\":" + (oldCount + write.delta()) + "}";
-    }
+    String oldValue = oldRow == null ? null : oldRow.value();
+    String value =
+        switch (write.type()) {
+          case PUT -> write.operand();
+          case DELETE -> null;
+          case INCREMENT -> {
+            long oldCount = oldValue == null ? 0 : Long.parseLong(oldValue.replaceAll("\\D", ""));
+            yield "{\"count\":" + (oldCount + Long.parseLong(write.operand())) + "}";
+          }
+          case ADD_PART -> PartUpdates.addPart(oldValue, write.operand());
+          case REMOVE_PART -> PartUpdates.removePart(oldValue, write.operand());
+        };
     if (value == null) {
       return null;
     }

@@ -6,7 +6,9 @@ import io.revmirror.systemtests.faults.history.Checksums;
 import io.revmirror.systemtests.faults.history.CountGuard;
 import io.revmirror.systemtests.faults.history.Event;
 import io.revmirror.systemtests.faults.history.Items;
+import io.revmirror.systemtests.faults.history.Mutation;
 import io.revmirror.systemtests.faults.history.Observation;
+import io.revmirror.systemtests.faults.history.OwnerGuard;
 import io.revmirror.systemtests.faults.history.RowState;
 import io.revmirror.systemtests.faults.history.Selection;
 import java.util.ArrayDeque;
@@ -130,6 +132,9 @@ final class ReplayChecker {
     for (Event.Attempt attempt : attempts) {
       checkPreconditions(attempt, revision);
       changes.addAll(store.applyWrites(attempt.writes(), revision));
+      for (Mutation write : attempt.writes()) {
+        verdict.addStatistic("committed writes: " + write.type(), 1);
+      }
       for (CountGuard guard : attempt.countGuards()) {
         verdict.recordCheck(
             Promise.P3_SERIALIZABLE,
@@ -237,6 +242,18 @@ final class ReplayChecker {
           revision,
           attempt);
     }
+    for (OwnerGuard guard : attempt.ownerGuards()) {
+      RowState row = store.getRows().get(guard.key());
+      verdict.addStatistic("commits with a value guard", 1);
+      verdict.recordCheck(
+          Promise.P3_SERIALIZABLE,
+          row != null
+              && DecodedItem.listEntries(row, Items.OWNER).stream()
+                  .anyMatch(entry -> entry.value().equals(guard.owner())),
+          "a commit has a false value guard",
+          revision,
+          attempt);
+    }
   }
 
   private void checkViewsBefore(long revision) {
@@ -316,6 +333,12 @@ final class ReplayChecker {
             received.lastRevision(),
             CommitChecksums::withPreviousRows);
     verdict.addStatistic("checked ranges of change feeds", 1);
+    verdict.addStatistic(
+        "checked ranges of change feeds across a recovery",
+        history.getEvents(Event.Recovery.class).stream()
+            .filter(recovery -> received.afterRevision() <= recovery.lastRevision())
+            .filter(recovery -> received.lastRevision() > recovery.lastRevision())
+            .count());
     verdict.recordCheck(
         Promise.COMPLETE_NOTIFICATIONS,
         expected == received.checksum(),

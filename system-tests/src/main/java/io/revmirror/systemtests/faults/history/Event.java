@@ -48,6 +48,7 @@ public sealed interface Event {
       List<Observation> reads,
       List<Observation> comparisons,
       List<CountGuard> countGuards,
+      List<OwnerGuard> ownerGuards,
       List<Mutation> writes)
       implements Event {
     /**
@@ -67,8 +68,17 @@ public sealed interface Event {
       List<String> receiptKeys)
       implements Call {}
 
-  /** The end of a bulk job, which reported {@code savedKeys} as saved. */
-  record BulkWrite(String process, long endNanos, long revision, List<String> savedKeys)
+  /**
+   * The end of a bulk job, which reported {@code savedKeys} as saved.
+   *
+   * @param refusedKeys its other keys, or none if it had unresolved commits
+   */
+  record BulkWrite(
+      String process,
+      long endNanos,
+      long revision,
+      List<String> savedKeys,
+      List<String> refusedKeys)
       implements Call {}
 
   /** An answer of {@code resolveCommit}; {@code UNKNOWN} stands for {@code OUTCOME_EXPIRED}. */
@@ -112,6 +122,13 @@ public sealed interface Event {
       long restoredRevision,
       List<Observation> observations)
       implements Call {}
+
+  /**
+   * The answer of a restored cluster to a feed that resumed after a position of the original one.
+   *
+   * @param answer an error code, or {@code ACCEPTED}
+   */
+  record RestoredFeed(String position, String answer) implements Event {}
 
   /**
    * The answer to a request that the caller's certificate does not allow. Its writes belong to no
@@ -167,6 +184,9 @@ public sealed interface Event {
    */
   record LeaseObservation(long leaseId, boolean isPresent, long deadlineNanos, long endNanos)
       implements Event {}
+
+  /** An acknowledged renewal of an etcd lease. */
+  record LeaseRenewal(long leaseId, long startNanos, long endNanos) implements Event {}
 
   /** The start of a fault. */
   record FaultStart(long timeNanos) implements Event {}

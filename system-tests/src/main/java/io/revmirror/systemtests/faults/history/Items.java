@@ -96,6 +96,20 @@ public final class Items {
     return Stream.of(key, chooseKey()).distinct().map(this::chooseMutation).toList();
   }
 
+  /** Returns an addition or removal of a part, with its members in another order than a put's. */
+  public Mutation choosePartUpdate(String key) {
+    int size = random.nextInt(1, 5);
+    return new Mutation(
+        random.nextBoolean() ? Mutation.Type.ADD_PART : Mutation.Type.REMOVE_PART,
+        key,
+        "{\"color\":\"%s\"%s}".formatted(chooseFieldValue(), size == 1 ? "" : ",\"size\":" + size));
+  }
+
+  /** Returns a guard that holds for about one row in six. */
+  public OwnerGuard chooseOwnerGuard(String key) {
+    return new OwnerGuard(key, chooseFieldValue());
+  }
+
   private Mutation chooseMutation(String key) {
     return random.nextInt(3) == 0 ? Mutation.ofDelete(key) : Mutation.ofPut(key, chooseValue());
   }

@@ -1,22 +1,33 @@
 package io.revmirror.systemtests.faults.history;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
-import org.jspecify.annotations.Nullable;
 
 /**
- * A put of {@code value}, an increment of the member {@code count} by {@code delta}, or a delete.
+ * A write.
+ *
+ * @param operand the value of a put, the decimal delta of an increment, or the JSON object that is
+ *     added to or removed from the array {@code parts}; empty for a delete
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-public record Mutation(String key, @Nullable String value, long delta) {
+public record Mutation(Type type, String key, String operand) {
+  /** The method that applies a mutation. An increment changes the member {@code count}. */
+  public enum Type {
+    PUT,
+    DELETE,
+    INCREMENT,
+    ADD_PART,
+    REMOVE_PART
+  }
+
   public static Mutation ofPut(String key, String value) {
-    return new Mutation(key, value, 0);
+    return new Mutation(Type.PUT, key, value);
   }
 
   public static Mutation ofDelete(String key) {
-    return new Mutation(key, null, 0);
+    return new Mutation(Type.DELETE, key, "");
   }
 
   public static Mutation ofIncrement(String key, long delta) {
-    return new Mutation(key, null, delta);
+    return new Mutation(Type.INCREMENT, key, Long.toString(delta));
   }
 }

@@ -1,6 +1,10 @@
 package io.revmirror.systemtests.faults.inject;
 
+import io.revmirror.client.ChangeFeed;
+import io.revmirror.client.FeedOptions;
+import io.revmirror.client.FeedPosition;
 import io.revmirror.client.ReadResult;
+import io.revmirror.client.RejectedException;
 import io.revmirror.client.Snapshot;
 import io.revmirror.client.StoreClient;
 import io.revmirror.systemtests.faults.history.Event;
@@ -13,6 +17,7 @@ import io.revmirror.systemtests.faults.testbed.RestoredStore;
 import io.revmirror.systemtests.faults.worker.Schema;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -24,6 +29,7 @@ final class BackupRecorder {
     Fleet fleet = fault.fleet();
     String name = "restored-" + Long.toHexString(fault.random().nextLong());
     Path backupFile = fleet.getSettings().directory().resolve(name + ".snapshot");
+    FeedPosition positionBeforeBackup = readFeedPosition(fleet);
     long startNanos = System.nanoTime();
     long revision =
         fault
@@ -43,6 +49,35 @@ final class BackupRecorder {
               revision,
               content.revision(),
               content.value()));
+      for (FeedPosition position : List.of(positionBeforeBackup, readFeedPosition(fleet))) {
+        String answer =
+            Progress.retryOperation("a feed of " + name, () -> resumeFeed(client, position));
+        fault.recordEvent(new Event.RestoredFeed(position.toString(), answer));
+      }
+    }
+  }
+
+  private static FeedPosition readFeedPosition(Fleet fleet) {
+    return Progress.retryOperation(
+        "the position of a new feed",
+        () -> {
+          try (ChangeFeed feed =
+              fleet
+                  .getInspector()
+                  .getClient()
+                  .subscribe(FeedOptions.DEFAULT.withPreviousRows(false))) {
+            return feed.getPosition();
+          }
+        });
+  }
+
+  private static String resumeFeed(StoreClient client, FeedPosition position)
+      throws InterruptedException {
+    try (ChangeFeed feed = client.subscribe(FeedOptions.DEFAULT.withStartAfter(position))) {
+      var _ = feed.pollCommit(Duration.ofSeconds(10));
+      return "ACCEPTED";
+    } catch (RejectedException e) {
+      return e.getCode().name();
     }
   }
 

@@ -23,7 +23,7 @@ import java.util.random.RandomGenerator;
 /** The load on the rules that the store enforces by itself. It has key prefixes of its own. */
 final class RuleLoad {
   private static final int RENEWER_COUNT = 8;
-  static final int THREAD_COUNT = 3 + RENEWER_COUNT;
+  static final int THREAD_COUNT = 4 + RENEWER_COUNT;
 
   private final Client client;
   private final HistoryFile history;
@@ -47,6 +47,7 @@ final class RuleLoad {
     List<Callable<Boolean>> tasks = new ArrayList<>(createSchemaTasks(completion));
     Callable<Boolean> renewer = () -> repeatOperation(completion, 10, this::raceRenewals);
     tasks.addAll(Collections.nCopies(RENEWER_COUNT, renewer));
+    tasks.add(() -> repeatOperation(completion, 10, this::pollUntilExpiry));
     return tasks;
   }
 
@@ -58,9 +59,17 @@ final class RuleLoad {
   }
 
   private void raceRenewals() {
+    expiringRows.raceRenewals(client, random, RuleLoad::parkMillis).ifPresent(history::appendEvent);
+  }
+
+  private void pollUntilExpiry() {
     expiringRows
-        .raceRenewals(client, random, millis -> LockSupport.parkNanos(MILLISECONDS.toNanos(millis)))
+        .pollUntilExpiry(client, random, RuleLoad::parkMillis)
         .ifPresent(history::appendEvent);
+  }
+
+  private static void parkMillis(long millis) {
+    LockSupport.parkNanos(MILLISECONDS.toNanos(millis));
   }
 
   private List<Callable<Boolean>> createSchemaTasks(Future<?> completion) {

@@ -126,6 +126,7 @@ final class EtcdWorkload implements Workload {
     sleepUntil(deadlineNanos + MILLISECONDS.toNanos(random.nextInt(-1000, 100)));
     long renewalNanos = System.nanoTime();
     if (waitForReply("ETCD_LEASE", client.getLeaseClient().keepAliveOnce(leaseId)).isPresent()) {
+      history.appendEvent(new Event.LeaseRenewal(leaseId, renewalNanos, System.nanoTime()));
       deadlineNanos = renewalNanos + ttlNanos;
     }
     sleepUntil(deadlineNanos - MILLISECONDS.toNanos(random.nextInt(20, 300)));
@@ -187,6 +188,7 @@ final class EtcdWorkload implements Workload {
             List.of(),
             List.of(Observation.ofRows(selection, rows)),
             List.of(),
+            List.of(),
             writes));
     long modRevision = rows.isEmpty() ? 0 : rows.getFirst().modRevision();
     CompletableFuture<TxnResponse> call =
@@ -218,11 +220,10 @@ final class EtcdWorkload implements Workload {
   }
 
   private Op createOperation(Mutation write) {
-    String value = write.value();
     ByteSequence key = namespace.encodeKey(write.key());
-    return value == null
+    return write.type() == Mutation.Type.DELETE
         ? Op.delete(key, DeleteOption.DEFAULT)
-        : Op.put(key, ByteSequence.from(value, UTF_8), PutOption.DEFAULT);
+        : Op.put(key, ByteSequence.from(write.operand(), UTF_8), PutOption.DEFAULT);
   }
 
   private <T> Optional<T> waitForReply(String operation, CompletableFuture<T> reply) {

@@ -15,6 +15,8 @@ import java.util.random.RandomGenerator;
 /** The operations that test P15, in the fault test and the simulation. */
 public final class ExpiringRows {
   private static final int RENEWAL_COUNT = 3;
+  private static final long POLLED_LIFETIME_MILLIS = 3000;
+  private static final long POLL_INTERVAL_MILLIS = 50;
 
   private final IndexSpec spec;
   private final Table<String> rows;
@@ -48,6 +50,24 @@ public final class ExpiringRows {
         return Optional.of(new Event.ExpiryObservation(key, expiryMillis, clock.getAsLong()));
       }
       expiryMillis = renewedMillis;
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * Creates a row, and reads it until it is absent or a lifetime overdue. Unlike the short lifetime
+   * in {@link #raceRenewals}, this one outlasts the calls of a saturated machine.
+   */
+  public Optional<Event.ExpiryObservation> pollUntilExpiry(
+      Client client, RandomGenerator random, LongConsumer millisSleeper) {
+    String key = Long.toHexString(random.nextLong());
+    long expiryMillis = clock.getAsLong() + POLLED_LIFETIME_MILLIS;
+    client.put(rows, key, formatValue(expiryMillis));
+    while (clock.getAsLong() < expiryMillis + POLLED_LIFETIME_MILLIS) {
+      if (client.readFresh(view -> view.get(rows, key)).value().isEmpty()) {
+        return Optional.of(new Event.ExpiryObservation(key, expiryMillis, clock.getAsLong()));
+      }
+      millisSleeper.accept(POLL_INTERVAL_MILLIS);
     }
     return Optional.empty();
   }

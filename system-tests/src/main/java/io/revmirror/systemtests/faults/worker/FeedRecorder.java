@@ -1,5 +1,7 @@
 package io.revmirror.systemtests.faults.worker;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.revmirror.client.ChangeFeed;
 import io.revmirror.client.Client;
 import io.revmirror.client.FeedChange;
@@ -22,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Consumes a change feed, and records a checksum of its commits. It stores its position in a file,
@@ -36,6 +39,7 @@ final class FeedRecorder implements Runnable {
   private final List<String> keyspaces;
   private final Path positionFile;
   private final HistoryFile history;
+  private volatile long storedRevision;
 
   /** {@code keyspaces} are relative to the table. */
   FeedRecorder(
@@ -64,6 +68,13 @@ final class FeedRecorder implements Runnable {
     }
   }
 
+  /** Has no timeout, because the parent process enforces one. */
+  void waitForRevision(long revision) {
+    while (storedRevision < revision) {
+      LockSupport.parkNanos(MILLISECONDS.toNanos(10));
+    }
+  }
+
   /** After an announced gap, the next call starts at the current revision. */
   private void consumeFeed() throws IOException, InterruptedException {
     FeedOptions options =
@@ -79,6 +90,7 @@ final class FeedRecorder implements Runnable {
       long revision = options.getStartRevision().orElse(feed.getPosition().revision());
       while (true) {
         revision = recordCommits(feed, revision);
+        storedRevision = revision;
       }
     } catch (UnavailableException e) {
       history.appendFailure("FEED", e.getCode().name());

@@ -34,6 +34,7 @@ final class JavaWorkload implements Workload {
   private final ReadRecorder reads;
   private final WriteRecorder writes;
   private final @Nullable Client feedClient;
+  private final @Nullable FeedRecorder feed;
 
   JavaWorkload(WorkerConfig config, HistoryFile history) {
     this.history = history;
@@ -57,10 +58,10 @@ final class JavaWorkload implements Workload {
               .revisionFloor(new RevisionFloor())
               .connect();
       Path positionFile = config.directory().resolve(config.name() + "-feed-position");
-      Thread.ofPlatform()
-          .daemon()
-          .start(new FeedRecorder(feedClient, schema, keyspaces, positionFile, history));
+      feed = new FeedRecorder(feedClient, schema, keyspaces, positionFile, history);
+      Thread.ofPlatform().daemon().start(feed);
     } else {
+      feed = null;
       feedClient = null;
     }
   }
@@ -72,8 +73,7 @@ final class JavaWorkload implements Workload {
     List<LoadGenerator> load = new ArrayList<>(List.of(transactions));
     if (!(client instanceof Mirror)) {
       load.add(
-          new LoadGenerator(
-              transactionsPerSecond / 1000, seeds.nextLong(), _ -> writes.runBulkJob()));
+          new LoadGenerator(transactionsPerSecond / 1000, seeds.nextLong(), writes::runBulkJob));
     }
     load.add(new LoadGenerator(BARRIERS_PER_SECOND, seeds.nextLong(), writes::runRevocation));
     return load;
@@ -103,7 +103,11 @@ final class JavaWorkload implements Workload {
 
   @Override
   public boolean readEverything() {
-    return reads.readEverything();
+    boolean hasRead = reads.readEverything();
+    if (hasRead && feed != null) {
+      feed.waitForRevision(reads.getLastRevision());
+    }
+    return hasRead;
   }
 
   @Override

@@ -59,6 +59,10 @@ final class ReadRecorder {
     return recordRead(mode, delay, items.chooseSelections());
   }
 
+  long getLastRevision() {
+    return lastRevision;
+  }
+
   boolean readEverything() {
     return recordRead(
         ReadMode.PINNED,

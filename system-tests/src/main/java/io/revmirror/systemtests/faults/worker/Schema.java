@@ -1,9 +1,12 @@
 package io.revmirror.systemtests.faults.worker;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.revmirror.client.Index;
 import io.revmirror.client.Query;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.Row;
+import io.revmirror.client.RowGuards;
 import io.revmirror.client.Table;
 import io.revmirror.client.Transaction;
 import io.revmirror.client.View;
@@ -15,16 +18,21 @@ import io.revmirror.protocol.ErrorCode;
 import io.revmirror.systemtests.faults.history.Items;
 import io.revmirror.systemtests.faults.history.Mutation;
 import io.revmirror.systemtests.faults.history.Observation;
+import io.revmirror.systemtests.faults.history.OwnerGuard;
 import io.revmirror.systemtests.faults.history.RowState;
 import io.revmirror.systemtests.faults.history.Selection;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The table and indexes of one run. A namespace keeps them apart from other data in the store. */
 public final class Schema {
   static final String COUNTER_VALUE_PREFIX = "{\"count\":";
+
+  private static final ObjectMapper MAPPER = new ObjectMapper();
 
   private final String namespace;
   private final Table<String> table;
@@ -119,15 +127,32 @@ public final class Schema {
   }
 
   void applyMutation(Transaction transaction, Mutation write) {
-    String value = write.value();
-    if (value != null && value.startsWith(COUNTER_VALUE_PREFIX)) {
-      transaction.patch(table, write.key(), value); // A counter has no other member.
-    } else if (value != null) {
-      transaction.put(table, write.key(), value);
-    } else if (write.delta() != 0) {
-      transaction.increment(table, write.key(), "/count", write.delta());
-    } else {
-      transaction.delete(table, write.key());
+    String key = write.key();
+    String operand = write.operand();
+    switch (write.type()) {
+      case PUT -> {
+        if (operand.startsWith(COUNTER_VALUE_PREFIX)) {
+          transaction.patch(table, key, operand); // A counter has no other member.
+        } else {
+          transaction.put(table, key, operand);
+        }
+      }
+      case DELETE -> transaction.delete(table, key);
+      case INCREMENT -> transaction.increment(table, key, "/count", Long.parseLong(operand));
+      case ADD_PART -> transaction.addToSet(table, key, "/parts", parseObject(operand));
+      case REMOVE_PART -> transaction.removeFromSet(table, key, "/parts", parseObject(operand));
+    }
+  }
+
+  void requireOwner(RowGuards guards, OwnerGuard guard) {
+    guards.requireValue(table, guard.key(), "/owner", guard.owner());
+  }
+
+  private static Map<?, ?> parseObject(String json) {
+    try {
+      return MAPPER.readValue(json, Map.class);
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

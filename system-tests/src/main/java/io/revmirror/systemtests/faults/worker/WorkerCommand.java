@@ -10,6 +10,8 @@ public enum WorkerCommand {
   STOP_READS,
   /** Retries until a transaction and a fresh read have succeeded. */
   PROVE_PROGRESS,
-  /** Reads all items and the whole owner index at one revision. */
+  /**
+   * Reads all items and the whole owner index at one revision, and waits for the feed to reach it.
+   */
   READ_EVERYTHING
 }

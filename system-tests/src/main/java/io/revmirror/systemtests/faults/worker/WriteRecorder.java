@@ -5,7 +5,9 @@ import io.revmirror.client.Client;
 import io.revmirror.client.OutcomeUnknownException;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.Transaction;
+import io.revmirror.client.TransactionOptions;
 import io.revmirror.client.UnavailableException;
+import io.revmirror.client.internal.Futures;
 import io.revmirror.client.internal.transaction.ReadRevisionSource;
 import io.revmirror.systemtests.faults.history.CountGuard;
 import io.revmirror.systemtests.faults.history.Event;
@@ -15,13 +17,19 @@ import io.revmirror.systemtests.faults.history.KeySpace;
 import io.revmirror.systemtests.faults.history.Mutation;
 import io.revmirror.systemtests.faults.history.Observation;
 import io.revmirror.systemtests.faults.history.Outcome;
+import io.revmirror.systemtests.faults.history.OwnerGuard;
 import io.revmirror.systemtests.faults.history.RowState;
 import io.revmirror.systemtests.faults.history.Selection;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** Commits through the Java API, and records each attempt before it is sent. Thread-safe. */
@@ -35,7 +43,12 @@ final class WriteRecorder {
       List<Selection> reads,
       List<ExpectedRow> expectedRows,
       List<CountGuard> countGuards,
-      List<Mutation> writes) {}
+      List<OwnerGuard> ownerGuards,
+      List<Mutation> writes) {
+    static Plan ofWrites(List<Mutation> writes) {
+      return new Plan(List.of(), List.of(), List.of(), List.of(), writes);
+    }
+  }
 
   private final Client client;
   private final Schema schema;
@@ -71,14 +84,18 @@ final class WriteRecorder {
     }
   }
 
-  /** Returns the revision, or 0 unless the transaction is known to have committed. */
   private long commitRandomPlan(RandomGenerator random) {
+    return commitPlan(() -> choosePlan(random));
+  }
+
+  /** Returns the revision, or 0 unless the transaction is known to have committed. */
+  private long commitPlan(Supplier<Plan> planSupplier) {
     List<String> receiptKeys = new CopyOnWriteArrayList<>();
     long startNanos = System.nanoTime();
     Outcome outcome = Outcome.COMMITTED;
     long revision = 0;
     try {
-      Plan plan = choosePlan(random);
+      Plan plan = planSupplier.get();
       revision = client.write(transaction -> runAttempt(transaction, plan, receiptKeys)).revision();
     } catch (RevmirrorException e) {
       outcome = e instanceof OutcomeUnknownException ? Outcome.UNKNOWN : Outcome.NOT_COMMITTED;
@@ -90,14 +107,51 @@ final class WriteRecorder {
     return revision;
   }
 
-  /** Inserts rows that are never changed, so that each is its own receipt. */
-  void runBulkJob() {
+  /** Runs a bulk job. Half of them have a guard on a lock, which they lose at a random row. */
+  void runBulkJob(RandomGenerator random) {
     String job = "bulk-" + createUniqueName();
+    if (random.nextBoolean()) {
+      insertRows(job, client.openBulkWriter(), List.of(), _ -> {});
+      return;
+    }
+    OwnerGuard lock = new OwnerGuard(Items.KEY_PREFIX + job + "/lock", job);
+    if (commitWrite(Mutation.ofPut(lock.key(), Items.formatValue(job, job, 0))) == 0) {
+      return;
+    }
+    Mutation release =
+        random.nextBoolean()
+            ? Mutation.ofDelete(lock.key())
+            : Mutation.ofPut(lock.key(), Items.formatValue(job + "-successor", job, 0));
+    CompletableFuture<Boolean> trigger = new CompletableFuture<>();
+    CompletableFuture<?> released =
+        trigger.thenRunAsync(() -> commitWrite(release), Thread::startVirtualThread);
+    int releaseIndex = random.nextInt(BULK_ROW_COUNT);
+    insertRows(
+        job,
+        client.openBulkWriter(
+            TransactionOptions.DEFAULT, guards -> schema.requireOwner(guards, lock)),
+        List.of(lock),
+        index -> {
+          if (index == releaseIndex) {
+            trigger.complete(true);
+          }
+        });
+    trigger.complete(true);
+    Futures.joinFuture(released);
+  }
+
+  private long commitWrite(Mutation write) {
+    return commitPlan(() -> Plan.ofWrites(List.of(write)));
+  }
+
+  /** Inserts rows that are never changed, so that each is its own receipt. Closes the writer. */
+  private void insertRows(
+      String job, BulkWriter writer, List<OwnerGuard> guards, IntConsumer beforeRow) {
     List<String> keys = new ArrayList<>();
     long revision = 0;
-    BulkWriter writer = client.openBulkWriter();
     try (writer) {
       for (int index = 0; index < BULK_ROW_COUNT; index++) {
+        beforeRow.accept(index);
         String key = Items.KEY_PREFIX + job + "/" + index;
         String value = Items.formatValue(job, job, index);
         keys.add(key);
@@ -111,6 +165,7 @@ final class WriteRecorder {
                 List.of(),
                 List.of(),
                 List.of(),
+                guards,
                 List.of(Mutation.ofPut(key, value))));
         writer.put(schema.getTable(), key, value);
       }
@@ -118,28 +173,43 @@ final class WriteRecorder {
     } catch (RevmirrorException e) {
       history.appendFailure("BULK", e.getCode().name());
     }
+    Set<String> savedKeys = new HashSet<>(keys.subList(0, (int) writer.getSavedCount()));
+    for (BulkWriter.WriteRange range : writer.getSavedRanges()) {
+      savedKeys.addAll(keys.subList((int) range.start(), (int) range.end()));
+    }
     history.appendEvent(
         new Event.BulkWrite(
             history.getProcess(),
             System.nanoTime(),
             revision,
-            keys.subList(0, (int) writer.getSavedCount())));
+            List.copyOf(savedKeys),
+            writer.getUnresolvedTransactionIds().isEmpty()
+                ? keys.stream().filter(key -> !savedKeys.contains(key)).toList()
+                : List.of()));
   }
 
   private Plan choosePlan(RandomGenerator random) {
     Items items = new Items(random, keySpace);
     String key = items.chooseKey();
     List<Mutation> writes = items.chooseWrites(key);
-    return switch (random.nextInt(10)) {
-      case 0 -> new Plan(List.of(), List.of(), List.of(), writes);
-      case 1 -> new Plan(List.of(), List.of(readExpectedRow(key)), List.of(), writes);
+    return switch (random.nextInt(11)) {
+      case 0 -> Plan.ofWrites(writes);
+      case 1 -> new Plan(List.of(), List.of(readExpectedRow(key)), List.of(), List.of(), writes);
       case 2 ->
           new Plan(
               List.of(),
               List.of(),
               List.of(new CountGuard(items.chooseEntry(Items.OWNER), 2)),
+              List.of(),
               List.of(writes.getFirst(), chooseCounterWrite(items.getCounterKey(), random)));
-      default -> new Plan(items.chooseSelections(), List.of(), List.of(), writes);
+      case 3 ->
+          new Plan(
+              List.of(),
+              List.of(),
+              List.of(),
+              random.nextInt(3) == 0 ? List.of(items.chooseOwnerGuard(key)) : List.of(),
+              List.of(items.choosePartUpdate(key)));
+      default -> new Plan(items.chooseSelections(), List.of(), List.of(), List.of(), writes);
     };
   }
 
@@ -163,6 +233,7 @@ final class WriteRecorder {
     for (CountGuard guard : plan.countGuards()) {
       transaction.requireCountAtMost(schema.createQuery(guard.selection()), guard.maxCount());
     }
+    plan.ownerGuards().forEach(guard -> schema.requireOwner(transaction, guard));
     String receiptKey = Items.RECEIPT_PREFIX + createUniqueName();
     List<Mutation> writes = new ArrayList<>(plan.writes());
     writes.add(Mutation.ofPut(receiptKey, ""));
@@ -180,6 +251,7 @@ final class WriteRecorder {
                   reads,
                   comparisons,
                   plan.countGuards(),
+                  plan.ownerGuards(),
                   writes));
         });
   }

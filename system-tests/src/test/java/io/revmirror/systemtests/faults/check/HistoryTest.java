@@ -13,6 +13,7 @@ import io.revmirror.systemtests.faults.history.Items;
 import io.revmirror.systemtests.faults.history.Mutation;
 import io.revmirror.systemtests.faults.history.Observation;
 import io.revmirror.systemtests.faults.history.Outcome;
+import io.revmirror.systemtests.faults.history.OwnerGuard;
 import io.revmirror.systemtests.faults.history.ReadMode;
 import io.revmirror.systemtests.faults.history.RowState;
 import io.revmirror.systemtests.faults.history.Selection;
@@ -69,7 +70,7 @@ final class HistoryTest {
 
   @Test
   void detectsLostBulkRow() {
-    events.add(new Event.BulkWrite(WRITER, SECOND, 2, List.of("items/lost")));
+    events.add(new Event.BulkWrite(WRITER, SECOND, 2, List.of("items/lost"), List.of()));
     assertViolations(Promise.P1_DURABLE);
   }
 
@@ -147,6 +148,54 @@ final class HistoryTest {
         List.of(Observation.ofRows(Selection.ofKey(KEY), List.of())),
         List.of());
     assertViolations(Promise.P3_SERIALIZABLE);
+  }
+
+  @Test
+  void detectsValueGuardOnAnotherOwner() {
+    addGuardedCommit("true guard", 3, new OwnerGuard(KEY, "acme"));
+    assertViolations();
+    addGuardedCommit("false guard", 4, new OwnerGuard(KEY, "globex"));
+    assertViolations(Promise.P3_SERIALIZABLE);
+  }
+
+  @Test
+  void detectsValueGuardOnAbsentRow() {
+    addGuardedCommit("false guard", 3, new OwnerGuard("items/absent", "acme"));
+    assertViolations(Promise.P3_SERIALIZABLE);
+  }
+
+  @Test
+  void detectsPartThatWasAddedTwice() {
+    String part = "{\"color\":\"red\",\"size\":2}";
+    addCommit("add", 3, new Mutation(Mutation.Type.ADD_PART, "items/b", part));
+    addCommit(
+        "add again",
+        4,
+        new Mutation(Mutation.Type.ADD_PART, "items/b", "{\"size\":2,\"color\":\"red\"}"));
+    finalRows.add(new RowState("items/b", "{\"parts\":[" + part + "]}", 3, 4, 2));
+    assertViolations();
+
+    finalRows.removeLast();
+    finalRows.add(new RowState("items/b", "{\"parts\":[" + part + "," + part + "]}", 3, 4, 2));
+    assertViolations(Promise.P1_DURABLE);
+  }
+
+  @Test
+  void detectsPartThatWasNotRemoved() {
+    addCommit("remove", 3, new Mutation(Mutation.Type.REMOVE_PART, KEY, "{\"color\":\"red\"}"));
+    finalRows.set(0, new RowState(KEY, "{\"owner\":\"acme\",\"parts\":[],\"nonce\":1}", 2, 3, 2));
+    assertViolations();
+
+    finalRows.set(0, new RowState(KEY, VALUE, 2, 3, 2));
+    assertViolations(Promise.P1_DURABLE);
+  }
+
+  @Test
+  void detectsRefusedBulkRowThatTookEffect() {
+    events.add(new Event.BulkWrite(WRITER, SECOND, 0, List.of(), List.of("items/absent")));
+    assertViolations();
+    events.add(new Event.BulkWrite(WRITER, SECOND, 0, List.of(), List.of(KEY)));
+    assertViolations(Promise.P9_NO_QUEUEING);
   }
 
   @Test
@@ -301,6 +350,40 @@ final class HistoryTest {
     assertViolations();
     events.add(new Event.LeaseObservation(1, false, 10, 9));
     assertViolations(Promise.P16_LEASE);
+  }
+
+  @Test
+  void detectsLeaseRenewalWithoutMajority() {
+    events.add(new Event.QuorumLoss(2 * SECOND, 5 * SECOND));
+    events.add(new Event.LeaseRenewal(1, SECOND, 3 * SECOND));
+    events.add(new Event.LeaseRenewal(1, 4 * SECOND, 6 * SECOND));
+    assertViolations();
+    events.add(new Event.LeaseRenewal(1, 3 * SECOND, 4 * SECOND));
+    assertViolations(Promise.P16_LEASE);
+  }
+
+  @Test
+  void detectsFeedThatResumesOnRestoredCluster() {
+    events.add(new Event.RestoredFeed("position", "HISTORY_MISMATCH"));
+    assertViolations();
+    events.add(new Event.RestoredFeed("position", "ACCEPTED"));
+    assertViolations(Promise.COMPLETE_NOTIFICATIONS);
+  }
+
+  @Test
+  void detectsRowAboveTheMaximumOfItsSchema() {
+    events.add(new Event.SchemaObservation(2, 5, List.of(0, 5)));
+    assertViolations();
+    events.add(new Event.SchemaObservation(2, 5, List.of(0, 6)));
+    assertViolations(Promise.P14_SCHEMA);
+  }
+
+  @Test
+  void detectsRowThatExpiresEarly() {
+    events.add(new Event.ExpiryObservation(KEY, 10, 10));
+    assertViolations();
+    events.add(new Event.ExpiryObservation(KEY, 10, 9));
+    assertViolations(Promise.P15_EXPIRY);
   }
 
   @Test
@@ -510,7 +593,33 @@ final class HistoryTest {
     allWrites.add(Mutation.ofPut(receiptKey, ""));
     events.add(
         new Event.Attempt(
-            WRITER, 0, receiptKey, null, readRevision, reads, comparisons, guards, allWrites));
+            WRITER,
+            0,
+            receiptKey,
+            null,
+            readRevision,
+            reads,
+            comparisons,
+            guards,
+            List.of(),
+            allWrites));
+    finalRows.add(new RowState(receiptKey, "", revision, revision, 1));
+  }
+
+  private void addGuardedCommit(String receiptKey, long revision, OwnerGuard guard) {
+    List<Mutation> writes = List.of(Mutation.ofPut(receiptKey, ""));
+    events.add(
+        new Event.Attempt(
+            WRITER,
+            0,
+            receiptKey,
+            null,
+            0,
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(guard),
+            writes));
     finalRows.add(new RowState(receiptKey, "", revision, revision, 1));
   }
 
@@ -518,7 +627,16 @@ final class HistoryTest {
     List<Mutation> writes = List.of(Mutation.ofPut(receiptKey, ""));
     events.add(
         new Event.Attempt(
-            WRITER, timeNanos, receiptKey, "id", 0, List.of(), List.of(), List.of(), writes));
+            WRITER,
+            timeNanos,
+            receiptKey,
+            "id",
+            0,
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            writes));
     events.add(new Event.Resolution(WRITER, 4 * SECOND, receiptKey, Outcome.COMMITTED, revision));
     finalRows.add(new RowState(receiptKey, "", revision, revision, 1));
   }
@@ -526,7 +644,7 @@ final class HistoryTest {
   private void addAnnouncedAttempt(String receiptKey) {
     events.add(
         new Event.Attempt(
-            WRITER, 0, receiptKey, "id", 0, List.of(), List.of(), List.of(), List.of()));
+            WRITER, 0, receiptKey, "id", 0, List.of(), List.of(), List.of(), List.of(), List.of()));
   }
 
   private void addWrite(Outcome outcome, long revision, String... receiptKeys) {
