@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.revmirror.client.Mirror;
 import io.revmirror.client.RevmirrorException;
+import io.revmirror.client.Snapshot;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.Table;
 import io.revmirror.client.View;
@@ -90,8 +91,11 @@ public final class CheckedLoad {
 
   private void printReport(StoreClient store) {
     List<String> expectedKeys = List.copyOf(acknowledgedKeys);
-    Set<String> storedKeys =
-        Set.copyOf(store.readFresh(view -> view.findKeys(ROWS.selectAll())).value());
+    Set<String> storedKeys;
+    // A StoreClient's snapshot is fresh. Unlike a read, its scan may take over 2 s.
+    try (Snapshot snapshot = store.pinSnapshot()) {
+      storedKeys = Set.copyOf(snapshot.findKeys(ROWS.selectAll()));
+    }
     if (!storedKeys.containsAll(expectedKeys)) {
       throw new AssertionError("the store lacks some of " + expectedKeys.size() + " saved rows");
     }
