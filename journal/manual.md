@@ -34,3 +34,18 @@ A model that had written none of the changes compared the manual with the code.
 
 A script checked links, anchors, and the identifiers and options in the manual. Numeric limits were compared with the constants by
 reading, and the metric names with a running node's.
+
+## The review before 0.6.0
+
+A model followed the README and the guides from the built archive, with a Maven project of its own, and tried likely mistakes.
+
+| Finding | Action |
+|---|---|
+| `watch --after 0` started at the current revision, because 0 was the option's default. A consumer with no stored position skipped every earlier commit. | It is refused, as in Java. Starting at revision 1 instead would change what an existing script receives without an error. |
+| `member add --replica` reported plain success for a node that still had the disk of the cluster before a restore | It prints why the replica is unreachable. It still adds one, so that a replica can be added before it runs. |
+| Three refusals named no remedy, `history` printed the store's own commits without a name, and `txn --help` lacked four operations | Fixed |
+| No page said that a restore drops the replicas, or that a backup file cannot be exported | Added |
+| The manual advised `setSchema` at each server's start. After a change of the schema, a restarted old server would set the old one or fail. | The advice is now to set it from the deployment. |
+| The format page gave 5 as the membership version of an upgraded cluster | It is 6. |
+
+The classes and most limits in the architecture and write path pages were compared with the code's constants by reading; one bound was missing.
