@@ -105,6 +105,28 @@ These runs also have the AOT cache and the [library's warm-up](library-warm-up.m
 
 With 8 mirrors, 90,000, 120,000 and 300,000 offered a second gave about 84,000, 85,000 and 104,000 saved, direct writes included, so overload costs no goodput.
 
+## Shares in proportion to requests
+
+On separate machines with 20 million rows and 25,000 transactions a second, the one direct writer committed 2,315 of its 2,500 a second, at a p99 of 3.2 s (0.5.0: 140 ms).
+All 60 mirrors counted as busy, so each client had 32 of 2,048 slots. That is 2,300 a second at 14 ms, while a mirror used about five. The [smaller total](peak-rate.md) would have halved it.
+
+| Option | Verdict |
+|---|---|
+| A higher threshold for *busy* | Not built. It only moves the rate at which this happens. |
+| Max-min shares from each client's reported use | Not built. It needs a new field, and a client that is held back cannot show what it would use. |
+| The larger of an equal share and the share of the last 250 ms of requests | Chosen. No client gets less than before, and the sum stays below twice the total. A client that is held back at a lower latency than the others grows in each interval. |
+
+Both changes together (7190c758) against 74662e79, alternated on 21 VMs with 60 mirrors and 1 million rows. Nothing failed. Times are p99 in ms.
+
+| Run | 6,000 a second: mirrors, bound, direct writer | 25,000 a second | Most steal on a mirror machine, cores |
+|---|---|---|---|
+| Before | 83, 48, 10 | 507, 49, 15 | 4.6 |
+| After | 28, 25, 20 | 79, 28, 15 | 1.4 |
+| Before | 40, 23, 10 | 125, 30, 769, with a leader change | 3.1 |
+| After | 37, 25, 6 | 27, 14, 9 | 2.3 |
+
+The later code had the quieter machines both times, so this shows no harm rather than a gain. A mirror's wait for its 16 slots had a p99 of 0.4 ms. The proportional share was not timed alone.
+
 ## What remains
 
 - **The burst's own p99 is over a second.** [A later trace](saturated-machines.md) has the cause, and one run with a higher floor.
@@ -112,4 +134,4 @@ With 8 mirrors, 90,000, 120,000 and 300,000 offered a second gave about 84,000, 
   which drained in 45 s. A full queue of 256 still refuses. [No order of locks helps](lock-order.md).
 - **That run changed its leader four times,** and the one at 10a9ea1c never. A guess: a cheaper leader with short queues is no longer 70% busy, so the slow-leader rule replaces it when it only lacks a processor.
 - A fleet that is overloaded from its start never sees its latency without a queue, and fills the leader's window as before.
-- None of this ran on separate machines.
+- [Separate machines](time-at-full-size.md) have their own entry.
