@@ -109,3 +109,73 @@ No figure from separate machines is of this release, and one machine cannot give
 5. Do 300 full mirrors (T3), and 1,000 of which 900 are partial (T14), stay near the bound?
 
 Questions 2 to 5 need 15 more machines for the mirrors.
+
+The machines were as before: 21 VMs of 8 vCPUs with TLS, of which the first six ran the power losses alone. Nodes of 0.6.0 had their AOT cache. The VMs were not selected; after the first pair of runs on 1 million rows we
+replaced two mirror machines that had steal, which then appeared on others. *Steal* below is the mean over the phase, in cores, of the worst node and of the worst mirror machine.
+It differs more between runs than the versions do, so compare each p99 with its bound. No run had a wrong answer, and each `fleet` run finished its comparison with the model.
+
+### Power losses on all five nodes: 9eaee297
+
+`bin/fault-test --endpoints ... --seconds 170 --rate 6000 --seed 6001` passed through five losses, each of which dropped the unsynced writes. All 791,425 saved transactions and 64,000 bulk rows survived,
+and all 5,058 ambiguous attempts resolved, 68 of them as committed. This run did not check schemas, expiry or unique indexes.
+
+| Markers | Nodes started | Result |
+|---|---|---|
+| Removed, as by a reboot; three times | All five | Node 1 knew a leader 3 to 6 s after their start. |
+| Kept | All five | After 3 s |
+| Removed | Four, and the fifth 20 s later | No leader until 4 s after the fifth started, as the README says. `status` named the missing node and `recover --absent 5`. |
+
+### The main job at 20 million rows: one pair, 0.5.0 (3261f577) and then 74662e79
+
+```sh
+fleet --mirrors 60 --records 20000000 --rate 6000,6000,25000 --seconds 30 --warm-up-seconds 75
+reload --mode cold [--peers 8000] --mirrors 15 --reloading-mirrors 60 --records 20000000 --rate 6000 --warm-up-seconds 60 --seconds 100
+```
+
+No transaction failed, and no read was refused. Times are in ms unless stated.
+
+| Phase | Took | Limit | Steal | Where the time went | Why the last were last | 0.5.0 |
+|---|---|---|---|---|---|---|
+| Load | 90 s | 52 s | 0.4 | The apply thread computed for 66-84% of the time, and the checkpoint writer for 34-41%. The leader sent 168 MB/s, and the disks were 10-17% busy. | Not analyzed | 106 s |
+| Start 60 cold mirrors, idle store | Half 52 s, 90% 60 s, all 64 s | 28 s | 0.5; 0.3 | All five nodes sent 115-153 MB/s while they finished a checkpoint. Mirror machines had 1.5 to 3.5 idle cores. | They finished together. | 58, 91, 97 s |
+| 6,000 txn/s | p50 7.7, p99 39 | 5.1 and 22 | 1.1; 2.1 | Network and wake-ups 4.5, sync 0.9, quorum 0.5, leader's queue 0.5. Nodes had 3 to 4.5 idle cores. | Of 59: network 37, the mirror's queue and wake-up 11 | 6.2 and 42; bound 25; steal 0.1; 3.1 |
+| The same again | p50 7.3, p99 23 | 4.9 and 14 | 0.9; 0.9 | The same | Of 29: network 13, retry lock 6, catching up 4 | 6.1 and 49; bound 31; steal 0.2; 3.8 |
+| 25,000 txn/s | p50 13, p99 82 | 5.6 and 22 | 0.5; 0.5 | Network and wake-ups 7.9. The leader's client loops ran on 1.1 cores and waited for 0.6, beside three idle ones. | Of 137: retry lock 97, network 26 | 9.2 and 376, mostly in the window; bound 40; steal 0.2; 4.1 |
+| 60 cold mirrors beside 15 serving ones (T8) | First 35 s, half 48 s, all 67 s; p99 89 meanwhile | 32 s | 2.3; 0.6 | Computing. Mirror machines had about one idle core; load threads ran on 2.3 and compilers on 1.4. The followers sent 950 MB/s. | Of the slowest transactions' 104: retry lock 57. One leader change. | Not run |
+| The same with peers | 59, 71, 82 s; p99 98 | 32 s | 0.5; 1.4 | Computing, with one idle core. The store sent 0.96 of 44 GB. | Of 130: retry lock 50, network 39 | Not run |
+
+The largest mirror had 3.1 GB resident with its load generator, against 5.1 to 5.3 GB. Its point reads took 1.4 µs against 1.2, and it used 0.65 core against 0.55 at 6,000 a second.
+
+**The direct writer queued at 25,000 a second.** It committed 2,315 of its 2,500 a second, at a p99 of 3.2 s; with 0.5.0 it kept up, at 140 ms. The likely cause was the leader's equal division of its window: 33 slots for each of 61 busy clients,
+of which a mirror uses about five. Since 7190c758 a client's share follows its requests, out of half the total. We alternated the two on 1 million rows, with `fleet --mirrors 60 --rate 6000,25000 --seconds 30 --warm-up-seconds 50`:
+
+| Commit | 6,000: p50, p99, bound | Steal | 25,000: p50, p99, bound | The direct writer's p99 | Steal |
+|---|---|---|---|---|---|
+| 74662e79 | 7.3, 83, 48 | 1.7; 4.6 | 9.7, 507, 49 | 15 | 0.9; 4.5 |
+| 7190c758 | 6.7, 28, 25 | 1.9; 1.4 | 10, 79, 28 | 15 | 1.7; 1.4 |
+| 74662e79 | 6.4, 40, 23 | 0.2; 3.1 | 9.7, 125, 30 | 769, with a leader change | 0.6; 2.8 |
+| 7190c758 | 5.4, 37, 25 | 0.3; 2.3 | 6.7, 27, 14 | 9 | 0.2; 1.3 |
+
+7190c758 had the quieter mirror machines both times, so this shows only that the smaller total does no harm: the p99 of the wait for the window was under 0.5 ms. It has not run on 20 million rows.
+
+### The leader's loss, on 1 million rows
+
+`failover --burst --fault external --mirrors 60 --records 1000000 --seconds 21 --warm-up-seconds 40`, each on a new cluster, in this order. The leader was killed during the burst to 24,000 a second. No read was refused.
+
+| Commit | Failed transactions; direct writes | Longest gap between commits | p99 by second: before; from the burst's start | Steal |
+|---|---|---|---|---|
+| 74662e79 | 0; 0 | 84 | 23-44; 51, 399, 273, 109, 26 | 0.3; 1.9 |
+| 0.5.0 | 68; 2,041 | 121 | 24-38; 558, 490, 1,173, 2,113, 2,498, 1,618, 887, 279, 43 | 0.3; 1.4 |
+| 0.5.0 | 346; 5,057 | 111 | 89-128; 761, then 1,100 and more for 9 s, then 450-800 until the end | 2.6; 3.7 |
+| 7190c758 | 0; 0 | 54 | 45-60; 185, 157, 378, 740, 327, then 69-118 | 2.1; 3.4 |
+
+An AOT cache was trained on the coordinator's machine during the second run of 0.5.0, at the lowest priority.
+
+At the steady rate, `failover --fault external --mirrors 60 --seconds 170 --warm-up-seconds 40` on 7190c758 had nine faults of 7 s each. Nothing failed, was refused or reloaded. Steal was 0.3 and 3.2, and the p99 between the faults 30 to 110.
+Each leader that was cut off had led for at least 7 s, after a `transfer-leadership`.
+
+| The leader is | Gaps between commits | p99 of the worst second | Seconds with a p99 above 120 |
+|---|---|---|---|
+| Killed | All three under 100 | 176, 252, 149 | 1 each |
+| Paused | 374, 384, 442 | 539, 560, 753 | 2 each |
+| Cut off | 417, 291, 500 | 618, 591, 748 | 1, 1, 2 |
