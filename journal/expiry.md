@@ -47,4 +47,6 @@ All on three cores that other programs also used, one run each.
 The wave misses 30 s and twice the p99 there; five nodes and the mirror applied each delete on the same three cores. The first phase of both `bench` runs, with or without a job, had a p99 of seconds
 while the JVMs compiled.
 
+[Sizing](sizing.md#expiry) has the wave on a store of 20 million rows.
+
 The preview first took 27 µs a row. `Instant.parse` ran twice for each, so `InstantFormat` now parses the usual UTC form itself; the run above took 4.8 µs a row, on a less busy machine.

@@ -43,7 +43,7 @@ deletion applies only while an earlier key exists, because a repeated call with 
 
 ## Measurements
 
-`LeaseDriver URL 20000 30`: one jetcd client with 128 calls in flight, and 20,000 leases of one key each. Three nodes of each store and the client shared five cores with other programs.
+`LeaseDriver URL 20000 30 grant put renew expire expire-one`, before it had a second client: one jetcd client with 128 calls in flight, and 20,000 leases of one key each. Three nodes of each store and the client shared five cores with other programs.
 Two alternated runs; the first of Revmirror includes the compilation of its nodes.
 
 | | Revmirror | etcd 3.4.23 |
@@ -53,6 +53,8 @@ Two alternated runs; the first of Revmirror includes the compilation of its node
 | Renewals a second, each on a stream of its own | 4,880, 8,482 | 3,131, 4,414 |
 | From the last lease's time to its key's deletion (s) | 0.03, 0.02 | 13.7, 15.9 |
 | The same for a single lease, six times (s) | 0.01 to 0.06 | 0.25 to 0.50 |
+
+[Sizing](sizing.md#leases) has 100,000 leases on a store of 20 million rows.
 
 `run-kube-apiserver` with Kubernetes 1.34.3 and only its mandatory flags: it was ready after 8 s. Across a kill of the leader it stored 400 config maps and 400 leased events, and a watch received every map.
 With `--event-ttl=20s`, the events expired and the maps stayed. No controller, scheduler or kubelet ran.
