@@ -121,8 +121,10 @@ class SignalTest {
         .pollInterval(Duration.ofMillis(1))
         .until(() -> Files.exists(file) || !process.isAlive());
 
-    assertThat(terminateProcess(process)).isZero();
-    assertThat(readResult(process).get("revision").asLong()).isPositive();
+    int exitCode = terminateProcess(process);
+    JsonNode result = readResult(process);
+    assertThat(exitCode).as("exit code of %s", result).isZero();
+    assertThat(result.get("revision").asLong()).isPositive();
     assertThat(file).isNotEmptyFile();
   }
 
