@@ -8,3 +8,6 @@ A model testing the operator's tools found it. `revert --save-plan` shares the c
 The limit remains so that a stalled disk or an unread pipe cannot prevent the exit.
 
 **Test.** `SignalTest.commandSucceedsOnceItsFileExists`.
+
+It failed once with exit code 1 at a load average of 150 on 32 cores, and did not keep the command's output; now it does. The probable cause is not the signal:
+an `export` whose new JVM ran for 20 ms in each 220 ended with `NO_QUORUM` before it had connected, and so before it created a file.
