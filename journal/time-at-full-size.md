@@ -179,3 +179,40 @@ Each leader that was cut off had led for at least 7 s, after a `transfer-leaders
 | Killed | All three under 100 | 176, 252, 149 | 1 each |
 | Paused | 374, 384, 442 | 539, 560, 753 | 2 each |
 | Cut off | 417, 291, 500 | 618, 591, 748 | 1, 1, 2 |
+
+### Wide fleets, a bulk job and the barrier: 7190c758, one run each
+
+```sh
+fleet --mirrors 300 --read-rate 15000 --rate 6000 --warm-up-seconds 150 --seconds 30 --worker-jvm-option=-Xmx512m
+failover --fault external --mirrors 100 --read-rate 15000 --partial-mirrors 900 --partial-mirrors-per-process 45 \
+  --partial-keyspaces 1,2,3,4,5 --rate 10000 --warm-up-seconds 120 --seconds 60   # the leader is killed after 29 s
+bulk --mirrors 60 --read-rate 15000 --records 500000 --seconds 12 --warm-up-seconds 30 --cases none,load
+barrier --mirrors 60 --warm-up-seconds 50
+```
+
+No transaction failed, no read was refused, and no mirror reloaded. 0.5.0 was not run.
+
+| Phase | Took | Limit | Steal | Where the time went | Why the last were last |
+|---|---|---|---|---|---|
+| 300 mirrors (T3) | p50 7.8, p99 34 | 5.1 and 16 | 0.7; 0.9 | Network and wake-ups 4.2. Followers sent 72-105 MB/s. Mirror loops waited half as long as they ran. | Of 49: network 19, retry lock 11, the mirror's queue and wake-up 9 |
+| 1,000 mirrors (T14), before the kill | p99 by second 26-42, and 63 to 164 in four of 29 seconds | Not computed; the echo's p99 was 13 | 0.4; 1.6 | Over the whole phase, p50 10: network 5.4, quorum 0.9. A partial mirror took 0.013 core and 17 MB. | |
+| The same after the kill | Commits stopped for 190; p99 by second 679, 282, then 42 to 747 until the end | | | Over the whole phase, the four other nodes ran their client loops on 1.3 to 1.8 cores. | Of 227: retry lock 94, network 65. Why the p99 stayed higher was not analyzed. |
+| A first bulk job (T10) | 28,400 rows/s at a p99 of 46 | | 0.7; 1.8 | Not analyzed. The phase without the job had a p99 of 199, with steal of 1.1 and 2.6, so there is no ratio. | |
+| Barrier | p50 29, p99 115 | | 1.6; 3.8 | It waits for the slowest mirror: propagation had a p99 of 90. | |
+
+### What stands in the way
+
+| Target | Verdict |
+|---|---|
+| T1: 1.25 times the bound | Missed: 1.7 and 1.8 times at 20 million rows; 0.5.0 had 1.6 and 1.7 |
+| T2: 1.5 times | Missed: 3.8 times; 0.5.0 had 9.4. On 1 million rows 7190c758 had 1.9 and 2.9. |
+| T3: 1.5 times, and a p50 of 1.2 times that of 60 mirrors | The p99 is missed, at 2.2 times. The p50 is 1.16 and 1.45 times that of the two runs with 60 mirrors. |
+| T8: 60 s, or 30 s with peers, at twice the p99 | Missed: 67 and 82 s, at about four times. The limited load threads did remove the failures, though steal was lower too. |
+| T10: 75,000 rows/s | Missed |
+| T14: a leader's loss refuses no read; 1.5 times the bound | The first is met. `failover` computes no bound. |
+
+- **The round trip's tail, and then the hot keys.** At 6,000 a second the network is most of the slowest transactions' time; at 25,000 the retry lock is, because each turn pays that tail. No node's cores, link or disk were full.
+- **The median at 20 million rows was worse than that of 0.5.0:** by 1.2 to 1.5 ms at 6,000 a second, and by 3.7 at 25,000. The bound explains 0.6 ms of each, and the nodes had more steal. One pair cannot say whether the rest is the product's.
+- **Cold starts are bound by the mirrors' processors,** with five mirrors on each VM. With peers the one run took 15 s longer, and spared only the store's links.
+- A wrong guess: that an AOT cache can move with its installation. The power losses ran from another path than the cache was created at, and each start logged a `NullPointerException` from `ClassLinker` and ended its warm-up early.
+- Not run: `hot`, `heavy`, `degraded`, overload and replicas on separate machines, and a power loss at 20 million rows.
