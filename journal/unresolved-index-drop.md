@@ -31,3 +31,6 @@ An audit must resolve every undecided id.
 
 One suspicion on the way was wrong: 80 to 107 ids in each run gave `OUTCOME_EXPIRED`. In the two runs examined, all belonged to calls that had already
 ended as canceled or timed out without effect, at least 40 s before their process ended. Such an outcome is kept only with the history, which the run compacts.
+
+The picture returned once on 0.6.0 (42c34296, seed 1, overloaded cores), because that copy of the script still sampled: 76 mismatched reads, with at least 571 undecided ids.
+Its record was not kept either. The same seed with all 500 undecided ids resolved had no violation in 360,000 checks.
