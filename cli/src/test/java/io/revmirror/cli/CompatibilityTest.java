@@ -1,6 +1,7 @@
 package io.revmirror.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -15,6 +16,7 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -25,11 +27,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Opens files that earlier versions wrote, and expects the results that those versions gave. At
- * each release, add archives with {@code record} and {@code record-cache} in {@code
- * src/test/compatibility}. Never replace an archive.
+ * each release, add archives with {@code record}, {@code record-cache} and {@code record-features}
+ * in {@code src/test/compatibility}. Never replace an archive.
  */
 class CompatibilityTest {
-  static final List<String> VERSIONS = List.of("0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0");
+  static final List<String> VERSIONS =
+      List.of("0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0");
 
   @TempDir Path directory;
 
@@ -65,7 +68,7 @@ class CompatibilityTest {
   @FieldSource("VERSIONS")
   void restoresTheBackup(String version) throws IOException {
     extractArchive(version);
-    try (EmbeddedCluster cluster = EmbeddedCluster.start(restoreBackup(), 1)) {
+    try (EmbeddedCluster cluster = EmbeddedCluster.start(restoreBackup("backup"), 1)) {
       assertRecordedContent(cluster);
     }
   }
@@ -84,6 +87,30 @@ class CompatibilityTest {
           .map(Row::key)
           .containsExactly("devices/us/1", "devices/us/2");
       assertThat(mirror.getStatistics().snapshotBytes()).as("bytes downloaded").isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"node-1", "backup", "continuous"})
+  void keepsKeyspacesSchemasExpiryAndLeases(String source) throws IOException {
+    extractArchive("0.6.0-features");
+    Path clusterDirectory = source.equals("node-1") ? directory : restoreBackup(source);
+    Table<String> devices = Table.ofStrings("devices/");
+    try (EmbeddedCluster cluster = EmbeddedCluster.start(clusterDirectory, 1);
+        Mirror mirror =
+            Mirror.builder().endpoints(cluster.getEndpoints()).keyspaces("devices/").connect()) {
+      assertThat(mirror.read(view -> view.find(devices.getIndex("by_expiry"))).value())
+          .map(Row::key)
+          .containsExactly("1");
+      assertThatThrownBy(() -> mirror.put(devices, "2", "{}")).hasMessageContaining("schema");
+      mirror.put(devices, "due", "{\"owner\":\"acme\",\"expiresAt\":\"2001-01-01T00:00:00Z\"}");
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .untilAsserted(
+              () ->
+                  assertThat(runForJson(cluster, "scan", "").findValuesAsText("key"))
+                      .as("keys after the expiry of the due row and the leases")
+                      .containsExactly("accounts/1", "devices/1"));
     }
   }
 
@@ -123,7 +150,7 @@ class CompatibilityTest {
   @ValueSource(booleans = {false, true})
   void indexesGainTheEntriesThatTheyOmitted(boolean isRestored) throws IOException {
     extractArchive("0.2.0-omitted-entries");
-    Path clusterDirectory = isRestored ? restoreBackup() : directory;
+    Path clusterDirectory = isRestored ? restoreBackup("backup") : directory;
     try (EmbeddedCluster cluster = EmbeddedCluster.start(clusterDirectory, 1)) {
       await()
           .untilAsserted(
@@ -159,7 +186,7 @@ class CompatibilityTest {
   void indexGainsTheRowsWithEmptyArrays(boolean isRestored) throws IOException {
     extractArchive("0.4.0-omitted-entries");
     try (EmbeddedCluster cluster =
-        EmbeddedCluster.start(isRestored ? restoreBackup() : directory, 1)) {
+        EmbeddedCluster.start(isRestored ? restoreBackup("backup") : directory, 1)) {
       waitForIndexes(cluster);
       assertThat(runForJson(cluster, "index query by_user ann").findValuesAsText("key"))
           .containsExactly("g/ann/1", "g/ann/2", "g/ann/3");
@@ -187,12 +214,12 @@ class CompatibilityTest {
         "", runForJson(cluster, "status").get("indexes").findValuesAsText("failure"));
   }
 
-  private Path restoreBackup() {
+  private Path restoreBackup(String backupName) {
     Path restored = directory.resolve("restored");
     CommandRun.startWithJson(
             List.of(),
             "restore --node-id=1 --members=1=127.0.0.1:7400",
-            directory.resolve("backup"),
+            directory.resolve(backupName),
             "--data-dir=" + restored.resolve("node-1/data"),
             "--marker-dir=" + restored.resolve("markers"))
         .waitForJson(0);
