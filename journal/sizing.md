@@ -116,6 +116,7 @@ The two operations that decode no value are faster than in 0.5.0, so decoding is
 
 Every start kept both cores about 95% busy or more, so none waits for a node or a disk. Earlier runs needed half of these CPU times, and 0.5.0 was not alternated with these.
 T5 is met after a load, at 0.88 times the raw data. It reaches its limit of 0.9 after three minutes of updates, and 0.96 while the mirror writes its cache's snapshot.
+With 20 million rows of UUIDs and tokens, 4,306 MB, [`time-mirror-start`](drivers/time-mirror-start) showed 3,982 MB after a cold start, and 4,006 and 4,021 MB after two from the cache directory. That is 0.93 against a limit of 1.05.
 
 Under churn, `bench memory --replacements 1500000 --rate 30000 --settle-seconds 70` had a mirror at 445 MB outside the heap, the uncompressed size: it had started on an empty store, and passed 256 MiB only near the end of the load.
 It fell to 406 MB, and to 43 MB after the deletion. With the default heap of this large machine, it had 900 MB more resident. The hour of churn of [0.3.0](targets.md#reads-and-memory) was not repeated,
@@ -136,6 +137,26 @@ No barrier failed, and no answer was wrong.
 | Three without a fault | 1.2; 2.7; 1.1 | 0.4; 0.9; 1.0 | 3,724; 5,573; 7,448 | 0; 702; 0 |
 | `--suspend-mirror`, after 15 s of warm-up | 1.5, and at most 3.2 | 1.0 | 6,855 | 0 |
 
+We then ran it with `--mirrors 3 --rate 300`. A commit still took so long that the hot keys saturated, with a transaction p99 above 6 s in every run. These JVMs were under a minute old; the warm voters above had a p99 of 7 ms at 1,000 a second.
+The runs were not profiled, so compilation as the cause is a guess. No barrier failed, and no read was refused.
+
+| Run | Barrier p99, ms | Propagation p99, ms | Failed transactions |
+|---|---|---|---|
+| Three without a fault | 204; 153; 190 | 78; 62; 99 | 46; 0; 6 |
+| `--suspend-mirror` | 1,783, and at most 1,976 | 52 | 13 |
+
+## Two more regions (T16)
+
+[`measure-regions`](drivers/measure-regions) `INSTALLATION PORT MODE 3 --mirrors 3 --records 100000 --rate 300 --read-rate 1000`, one run of each mode. The two replicas, their mirrors and the proxies shared the home's seven cores, and overloaded them.
+
+| Mode | Home p50 and p99, ms | Bare echo's p99, ms | Received by the regions at 70 and 150 ms, MB/s | Greatest staleness, ms | Refused reads |
+|---|---|---|---|---|---|
+| `none` | 7.3, 50 | 5.7 | | | 0 |
+| `replicas` | 32, 2,196 | 19 | 0.15, 0.15 | 482 | 0 |
+| `paused`, before and after the pause | 25, 2,624 | 17 | 0.26, 0.12; then 0.43, 0.44 | 556; then 1,733 | 0 |
+
+With `replicas` the stream crosses once. Before the pause of the third run, two mirrors of the nearer region were on voters. The home's p99 compares nothing, because the echo's own tripled; that limit needs separate machines.
+
 ## The targets that remain missed
 
 | Target | Best measured | Bound | What remains | What was tried |
@@ -144,5 +165,5 @@ No barrier failed, and no answer was wrong.
 | T7: 4 s on two cores, so 8 CPU s | 5.6 s and 9.8 CPU s | About 5.6 CPU s for the JVM's start and for clearing pages, which have 57% of a profile | Parsing and copying rows 19%, the hash table 8% | [Coded snapshots, allocation in runs, CRC32C](value-compression.md#restarting). A file of finished blocks was rejected by its size. |
 | T15: 0.01 core | 0.021; 0.023 here, and 0.012 in the loop on an idle store | [0.0015](wide-fleet.md#the-bound), for 30 wake-ups a second with warm caches | 50 wake-ups of 400 µs each, in cold code | [Coalescing for 50 ms, fewer probes, and merged ticks](wide-fleet.md#changes) |
 | T15: serving in 1.5 s | 2.1 s cold; 1.3 to 1.6 s from the cache directory | 1.0 s for an empty keyspace: class loading and linking | Loading rows in code that is not compiled yet, and replaying the log afterward | [A later warm-up, earlier linking, an AOT cache](partial-mirrors.md#after-the-work-on-wake-ups-and-on-the-start) |
-| T16: a home p99 of 1.1 times | 1.46 times, in one pair whose bare echo doubled too | The leader sends each batch to six nodes instead of four. That is 15% of its [core loop](peak-rate.md#the-serial-resources) today, so by calculation less than 1 µs more for a commit, and no commit waits for a replica. | Not known: on one machine the regions' processes take the home's cores | [That one pair](replicas.md#two-more-regions-t16). It was not repeated on these cores, whose noise exceeds the limit. |
+| T16: a home p99 of 1.1 times | 1.46 times, in one pair whose bare echo doubled too | The leader sends each batch to six nodes instead of four. That is 15% of its [core loop](peak-rate.md#the-serial-resources) today, so by calculation less than 1 µs more for a commit, and no commit waits for a replica. | Not known: on one machine the regions' processes take the home's cores | [That pair](replicas.md#two-more-regions-t16), and the overloaded one above |
 | T17: an import of 20 million rows in 60 s | 97 s on 32 cores | 40 s, at the engine's roofline of 2.0 µs a row | One thread edits the row tree and the index trees, at 4.5 µs a row | [A second thread in the command, fewer checkpoints](first-bulk-job.md#an-import), [lockstep searches](apply-cost.md#bulk-insertion-of-random-keys) |
