@@ -147,15 +147,15 @@ The runs were not profiled, so compilation as the cause is a guess. No barrier f
 
 ## Two more regions (T16)
 
-[`measure-regions`](drivers/measure-regions) `INSTALLATION PORT MODE 3 --mirrors 3 --records 100000 --rate 300 --read-rate 1000`, one run of each mode. The two replicas, their mirrors and the proxies shared the home's seven cores, and overloaded them.
+[`measure-regions`](drivers/measure-regions) `INSTALLATION PORT MODE 3 --mirrors 3 --records 100000 --rate 300 --read-rate 1000`. The two replicas, their mirrors and the proxies shared the home's seven cores, and overloaded them.
 
 | Mode | Home p50 and p99, ms | Bare echo's p99, ms | Received by the regions at 70 and 150 ms, MB/s | Greatest staleness, ms | Refused reads |
 |---|---|---|---|---|---|
-| `none` | 7.3, 50 | 5.7 | | | 0 |
+| `none`, before and after `replicas` | 7.3, 50; 14, 90 | 5.7; 8.4 | | | 0 |
 | `replicas` | 32, 2,196 | 19 | 0.15, 0.15 | 482 | 0 |
 | `paused`, before and after the pause | 25, 2,624 | 17 | 0.26, 0.12; then 0.43, 0.44 | 556; then 1,733 | 0 |
 
-With `replicas` the stream crosses once. Before the pause of the third run, two mirrors of the nearer region were on voters. The home's p99 compares nothing, because the echo's own tripled; that limit needs separate machines.
+With `replicas` the stream crosses once. Before the pause of the third run, two mirrors of the nearer region were on voters. The home's p99 compares nothing, because the echo's own rose two to three times; that limit needs separate machines.
 
 ## The targets that remain missed
 
