@@ -1,9 +1,10 @@
 package io.revmirror.server.warmup;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
-import java.net.URISyntaxException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.net.JarURLConnection;
+import java.net.URL;
 import java.util.List;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
@@ -21,20 +22,25 @@ final class ClassLinker {
   /** Returns how many classes the jar of {@code member} has, or 0 if it is not from a jar. */
   static int linkClasses(Class<?> member) {
     try {
-      Path path = Path.of(member.getProtectionDomain().getCodeSource().getLocation().toURI());
-      List<String> names = Files.isRegularFile(path) ? listClassNames(path) : List.of();
+      // A class from the AOT cache of a moved installation has no code source location.
+      URL resource = member.getResource("/" + member.getName().replace('.', '/') + CLASS_SUFFIX);
+      List<String> names =
+          requireNonNull(resource).openConnection() instanceof JarURLConnection connection
+              ? listClassNames(connection)
+              : List.of();
       for (String name : names) {
         // Reflection links a class without running its initializer, which could deadlock.
         var _ = Class.forName(name, false, member.getClassLoader()).getDeclaredConstructors();
       }
       return names.size();
-    } catch (IOException | URISyntaxException | ClassNotFoundException e) {
+    } catch (IOException | ClassNotFoundException e) {
       throw new IllegalStateException("cannot link the classes beside " + member, e);
     }
   }
 
-  private static List<String> listClassNames(Path path) throws IOException {
-    try (JarFile jar = new JarFile(path.toFile())) {
+  private static List<String> listClassNames(JarURLConnection connection) throws IOException {
+    connection.setUseCaches(false); // A cached file is shared, and must not be closed.
+    try (JarFile jar = connection.getJarFile()) {
       return jar.stream()
           .map(JarEntry::getName)
           .filter(name -> name.endsWith(CLASS_SUFFIX) && !name.contains("-"))
