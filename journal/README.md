@@ -175,7 +175,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [time-at-full-size](time-at-full-size.md): Each phase of the main job on separate machines, beside its limit. Slow transactions wait for retry locks and windows, not for hardware.
 - [sizing](sizing.md): What each process uses at 20 million rows, the times of leases, guards and expiry there, and the bound of each missed target.
 - [speed-against-0.5.0](speed-against-0.5.0.md): The burst fails no transaction, and the peak rate is 1.7 times that of 0.5.0.
-- [targets](targets.md): Judge each release against twelve targets for one job, and publish the misses.
+- [targets](targets.md): Judge each release against the targets for one job, and publish the misses.
 - [benchmark-method](benchmark-method.md): Run direct writers in their own process, cap the hottest key, and check answers against a model after each phase.
 - [benchmark-harness](benchmark-harness.md): One harness measures both versions with default JVM options, and reports its own CPU time.
 - [baseline](baseline.md): Compare later versions with the first commit that ran end to end.

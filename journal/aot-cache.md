@@ -46,4 +46,4 @@ That second is still 8 times the others, against a target of 3. `AOTCompileEager
 
 **The cache may cost 3 to 4% of the peak.** Two stores of one node each took a saturating load in turns of 2 s, on four shared cores. Over the last seven turns, the node's threads took
 27.2 µs a commit with the cache and 26.3 without. One pair with five nodes on 32 cores committed 54,000 and 66,000 a second, but its host withheld 214 s, so it compares nothing.
-[Two later pairs](peak-rate.md#after-mirrors-deferred-their-compression) suggest a tenth.
+[Two later pairs](peak-rate.md#after-mirrors-deferred-their-compression) suggest a tenth, and [rotated runs](peak-rate.md#the-servers-options-and-the-total-window) 0 to 7%.

@@ -20,7 +20,7 @@ All but the last option were rejected on paper.
 | The leader divides a fixed total among the busy clients | Chosen. It measures no delay, so it cannot oscillate. |
 
 A client is busy from 8 transactions on, which an ordinary mirror at 100 a second never has. So healthy traffic causes one message a second.
-The total of 2,048 caps a fleet whose clients are all 100 ms away at about 20,000 transactions a second.
+The total of 2,048 caps a fleet whose clients are all 100 ms away at about 20,000 transactions a second. It was [later halved](peak-rate.md#the-servers-options-and-the-total-window).
 
 Three kinds of transaction must not keep a slot:
 

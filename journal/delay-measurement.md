@@ -57,7 +57,7 @@ The rules for a moderately slower and for a busy leader were not disabled: their
 
 ## Real processes
 
-The command of [the manual](../docs/slow-machines.md#measured), three alternated runs on 32 cores, without the last two changes above (the 2%
+The command of [the last section](#a-slow-follower-in-040), three alternated runs on 32 cores, without the last two changes above (the 2%
 and the raised peak). The host withheld 162 and 301 s of the first pair, so it compares nothing. No transaction failed. Cells are the p99 in ms
 of the first 2 s / afterward.
 
@@ -104,3 +104,18 @@ needed 8.0 s in `ReloadStormTest`, whose limit is 7.0.
 
 Kept, and not measured again. It gains nothing on one machine, but on separate machines it lowered the median by 0.2-0.4 ms and the p99 by 0.6-3.1 ms in
 each of four phases, switched by the wall clock ([packets](packets.md)).
+
+## A slow follower in 0.4.0
+
+Transaction p99 of version 0.4.0 in ms, as the range of three runs, with five nodes and 8 mirrors on one 32-core AMD EPYC machine:
+
+```sh
+bin/revmirror bench degraded --mirrors 8 --records 50000 --read-rate 2000 --rate 3000 --seconds 9 --warm-up-seconds 15 \
+  --faults delay,stalls,suspension --on follower,leader
+```
+
+| Fault of one follower | Before | First 2 s | Afterward |
+|---|---|---|---|
+| 40 ms of delay | 7.0-13.3 | 9.2-10.0 | 6.4-7.6 |
+| Paused for 400 ms of every second | 5.8-6.0 | 6.5-7.2 | 5.3-6.0 |
+| Paused for 40 of every 50 ms | 5.6-6.1 | 5.9-7.2 | 4.8-5.4 |

@@ -136,6 +136,34 @@ etcd commits about 2,260.
 | | 2 | 2,261 | 36,349 | infinite | infinite | infinite | 259 | 555 | 34.5 | 6.87 | 900,024 | 14.1 | 17.8 | 9.1 | 0.11 |
 | | 3 | 2,328 | 35,193 | infinite | infinite | infinite | 189 | 675 | 243 | 7.37 | 899,976 | 35.7 | 17.5 | 9.4 | 0.11 |
 
+## 0.6.0, beside etcd 3.4.23
+
+The newest etcd that we could install was Debian 12's 3.4.23; conda-forge offered 3.4.16. The harness asks for 3.5, but ran, and found no wrong answer.
+**These figures probably understate a current etcd:** 3.5.16 committed 2,260 a second above, with more mirrors and tuned JVM options. The mirrors now have default options.
+The commands are in [the manual](../docs/performance.md#beside-etcd). etcd ran with the harness of bc9979bb, and not on the same VM as Revmirror. Its sweeps lost 43, 58 and 7 s to the host.
+
+| Offered | etcd: committed | p99, ms |
+|---|---|---|
+| 500, the first phase | All | 143; 58; 48 |
+| 1,000 | 1,006; 983; 984 | 303; 131; 88 |
+| 1,500 | 632; 633; 746 | Failed |
+| 2,000 | 722; 653; 686 | Failed |
+| 3,000 | 740; 974; 1,104 | Failed |
+| 6,000 | 937; 1,310; 1,589 | Failed |
+
+No phase met 20 ms, but 500 a second did in the second phase of each failover run, at 13 to 16 ms. So its capacity is about 500.
+
+| etcd in a burst | Commits resume, ms | Failed |
+|---|---|---|
+| From 500 to 2,000 a second, the leader killed | 1,141; 2,188; 2,152 | 3,779; 4,815; 4,600 |
+| Then paused | 1,103; 1,065; 985 | 3,357; 5,036; 3,519 |
+| From 250 to 1,000, killed | 1,625 | 1,972 |
+
+We had expected it to sustain 2,000, so the last row was added. The causes of its failures were not recorded, and may include choices of our etcd client.
+
+**Revmirror's one sweep, at 33c5521d, lost 572 s and compares nothing.** It failed 641 transactions at 6,000 a second, in its first phase, and had a p99 of 348 ms at 12,000, 2,970 at 24,000 and 5,004 at 45,000, of which 27,204 committed.
+On quiet hosts the same fleet has a p99 of 7 to 10 ms at 6,000 a second, [before each burst](speed-against-0.5.0.md#the-release). So its capacity is at least 6,000, and was not determined.
+
 ## The etcd API
 
 Version 0.1.0. The [etcd API](../docs/etcd-api.md) beside etcd 3.5.16, five nodes each, one run on each of three Small machines, with

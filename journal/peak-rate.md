@@ -93,6 +93,34 @@ Their slowest 1% waited mostly for their clients' windows. The likely trigger is
 **The AOT cache probably costs about a tenth of the peak,** and not 3 to 4%: 85,091 against 96,607, and 88,552 against 99,764. Both times the run with the cache came first on its VM and lost more to the host,
 so that is not settled. The cache stays, because of [a node's first term](aot-cache.md). Neither `-XX:-AOTReplayTraining` nor a larger young generation was timed alone on 32 cores.
 
+## The server's options and the total window
+
+[`time-server-options`](drivers/time-server-options) ran each variant three times on one VM, in rotated order, at 9eaee297 with [`total-window.patch`](patches/total-window.patch).
+The VM's first four runs lost 183 to 376 s each to the host, and are in parentheses; the fifth lost 59 s, and the others at most 2. No answer was wrong.
+
+| Variant | p99 at 70,000, ms | At 90,000 | Committed of 120,000 | Failed there | Resident MB of a node |
+|---|---|---|---|---|---|
+| Default, with 2,048 | (Failed); 9.6; 9.5 | (Failed); 12; 28 | (63,170); 99,639; 99,326 | 35,911; 36,421 | 1,420 |
+| Without the AOT cache | (Failed); 11.5; 9.5 | (Failed); 11; 11 | (66,640); 106,306; 99,884 | 773; 23,602 | 1,480 |
+| `-XX:-AOTReplayTraining` | (Failed); 9.8; 10.9 | (2,363); 11; 12 | (94,340); 106,471; 106,044 | 1,720; 2,984 | 1,500 |
+| `-Xmn384m` | (2,309); 9.7; 9.3 | (Failed); 9.5; 14 | (66,876); 108,705; 98,461 | 0; 26,699 | 1,630 |
+| **Windows of 1,024 in all** | 1,063; 10.7; 9.0 | 11; 31; 14 | 116,112; 112,508; 108,263 | 0; 0; 0 | 1,430 |
+
+No variant clearly changes the capacity, which is about 90,000 on this VM. The cache costs 0 to 7% of the peak, and not a tenth. Its profiles are what shortens a first term, so they stay, and so does the young generation.
+
+The smaller window had 1.10 attempts instead of 1.16. Its bursts, with [the commands of the release](speed-against-0.5.0.md#the-release), alternated on another VM:
+
+| p99, ms | 2,048 | 1,024 |
+|---|---|---|
+| 40 mirrors: the worst second | (Failed, with 328 s withheld); 2,590; 2,042 | 1,865; 1,920; 1,642 |
+| From 1 s after that burst | (Failed); 118; 6.3 | 8.1; 7.5; 7.6 |
+| 8 mirrors at 25,000 a second: the worst second | 1,350; 1,010; 783 | 426; 397; 579 |
+| From 1 s after that burst | 218; 191; 6.6 | 6.6; 5.5; 5.5 |
+
+**The total is 1,024 since 94f2b4d6.** By Little's law, that halves the limit of a fleet whose clients are all 100 ms away, to about 10,000 transactions a second; this cost was not measured.
+7190c758 then added [shares in proportion to requests](burst-admission.md#shares-in-proportion-to-requests). With both, at 33c5521d, the bursts kept the gain, **but the peak's gain is not confirmed:**
+one run committed 96,779 of 120,000 while its host withheld 39 s, and one with `-Drevmirror.compressValues=true` committed 103,617, after p99s of 10 and 33 ms. Nothing in that run's output shows how much the mirrors compressed.
+
 ## The pipeline on its own thread
 
 The decisions and the rest of the core loop are two thirds and one third of its work. With a thread for each, they were 84% and 32% busy at 94,000 a second.

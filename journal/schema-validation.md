@@ -56,3 +56,12 @@ The check uses one thread, the leader's worker. More threads would shorten it, b
 
 `bench fleet --mirrors 2 --records 200000 --rate 1500,... --schemas false,true` saturated those cores. Its last four phases had a p99 of 254 ms without schemas, 152 with, 60 without and 85 with,
 and the first four were still compiling. That compares nothing, so the effect on p99 and capacity needs a run on quiet cores.
+
+One such run at 33c5521d, on 32 cores, with `fleet --mirrors 8 --read-rate 1000 --warm-up-seconds 15 --seconds 6 --schemas false,true` and each rate twice:
+
+| p99, ms | 6,000 a second | 70,000 | 80,000 | 90,000 |
+|---|---|---|---|---|
+| Without schemas | 6.3 | 24 | 12 | 13 |
+| With them | 5.9 | 78 | 16 | 180 |
+
+The p99 is the same at 6,000. The capacity was 80,000 against at least 90,000, so the goal of 90% is not shown; the phases at 70,000 followed a twelvefold step.

@@ -67,3 +67,29 @@ The saturated fleet, `fleet --mirrors 60 --warm-up-seconds 70 --seconds 40`, in 
 | Time that the host withheld, s | 159, 19, 1 | 29, 1, 1 |
 | p99, ms | 35,203 failed; 1,555; 1,240 | 1,272; 37; 47 |
 | Leader changes | 6; 6; 0 | 0; 0; 0 |
+
+## The release
+
+[`time-scenario`](drivers/time-scenario) ran the commands of [the manual](../docs/performance.md#failures-and-slow-machines) on the same kind of VM. 0.5.0 was not repeated. No answer was wrong, and no read was refused.
+The first two columns are 74da9e7d with [either total window](peak-rate.md#the-servers-options-and-the-total-window). The host withheld at most 3 s, except for 328 s in the run in parentheses, whose first burst failed 1,375 transactions. No other burst failed any.
+
+| Commits resume / p99 of the worst second, ms | 2,048 | 1,024 | 33c5521d |
+|---|---|---|---|
+| First burst, killed | (209 / failed); 141 / 2,590; 104 / 2,042 | 119 / 1,865; 121 / 1,920; 98 / 1,642 | 100 / 1,202 |
+| Second burst, paused | (424 / 1,273); 442 / 905; 441 / 752 | | 436 / 818 |
+| Third burst, killed | (87 / 241); 128 / 224; 100 / 217 | | 83 / 194 |
+| First burst, cut off | | | 443 / 2,185, with two leader changes |
+| Burst at 25,000 a second | 300 / 1,350; 323 / 1,010; 92 / 783 | 142 / 426; 97 / 397; 132 / 579 | 118 / 673 |
+| First term at 12,000 a second | 56 / 82; 59 / 90; 52 / 84 | | |
+
+The manual's first burst and its burst at 25,000 are the last two columns; its other rows are the first and the last.
+
+One run each, with at most 13 s withheld:
+
+| Scenario | Commit | Result |
+|---|---|---|
+| `hot` | bc9979bb | 91% of one read-modify-write for each latency, and 68% at ten times the load; 2.0 and 2.3 attempts. The others' p99 was 7.6, 13.7 and, beside guarded writes, 6.2 ms, against 4.9. |
+| `degraded`: p99 before, in the first 2 s, afterward | bc9979bb | Delay: follower 6.3, 8.6, 5.9; leader 5.4, 285, 5.7; mirror 5.9, 5.4, 5.3. Stalls: 4.8, 6.3, 6.0; 4.6, 428, 4.9; 4.6, 3.9, 4.5. Suspension: 4.4, 5.2, 4.1; 4.6, 88, 4.9; 3.8, 5.7, 5.0. |
+| `heavy` | bc9979bb | Against 3.7 ms: slow body 118, many rows 37, large arrays 33, stalled etcd watches 17, large values 16, large increment 15, many guards 11, and 17 cases 4.7 to 8.4. |
+| `deploy` | 33c5521d | The control phase already had an infinite p99. The next began at 33 to 48 ms, and passed 3 s after 10 s of restarts; 705 transactions failed. A restart took 15.5 s and downloaded nothing. |
+| 20 full and 980 partial mirrors | 33c5521d | p50 3.6 and p99 182 ms, with a bound of 3.1; 36 in the partial mirrors, which took 5.8 millicores each. Nothing failed. |

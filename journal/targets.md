@@ -6,6 +6,33 @@
 transactions through bulk jobs, deploys and failovers, and we judge each release against them. This entry has the targets, the verdicts and the runs that
 [the manual](../docs/performance.md) no longer shows. [Benchmarks](../docs/benchmarks.md) defines the workloads; commands below follow `bin/revmirror bench`.
 
+## Verdicts on 0.6.0
+
+The runs are in [speed-against-0.5.0](speed-against-0.5.0.md) (Local), [time-at-full-size](time-at-full-size.md#the-release-of-060) (Separate) and [sizing](sizing.md). The last column links the bound, the remaining cost and the attempts.
+
+| Id | Target | Measured | Verdict |
+|---|---|---|---|
+| T1 | Separate: a p99 of 1.25 times the bound | 1.7 and 1.8 times | [Missed](time-at-full-size.md#what-stands-in-the-way): the round trip's tail, then the hot keys |
+| T1 | Local, saturated: no failure or election, and 40 ms | Neither; 1,272, 37 and 47 ms | [Missed](saturated-machines.md#the-saturated-fleet) for the p99 in two of three runs. The bound is 7 ms, and the rest is waiting for cores. The run of 120 s was not made. |
+| T2 | Separate, 25,000 a second: 1.5 times the bound | 3.8 times | [Missed](time-at-full-size.md#what-stands-in-the-way) |
+| T2 | 8 mirrors: a capacity of 120,000 | 70,000; 90,000 in two of four runs | [Missed](peak-rate.md): the leader's core loop takes 11 µs a commit, against a bound of 2.5. A second thread was built and not kept. |
+| T3 | 300 mirrors: 1.5 times the bound | 2.2 times | [Missed](time-at-full-size.md#what-stands-in-the-way) |
+| T4 | Compressed reads as fast as 0.5.0 | 6 to 14% slower | [Missed](sizing.md#the-targets-that-remain-missed) |
+| T5 | A mirror takes 0.9 times the raw data | 0.88 after a load; 0.96 while it writes its cache's snapshot | Met after a load |
+| T6 | The leader fails in a burst: no failure, and twice the p99 1 s after it | See [the runs](speed-against-0.5.0.md#the-release) | Met in every run with the smaller window: killed, paused, cut off, in a third burst and at 25,000 a second |
+| T6 | A first term: no second above 3 times | 13 to 17 times, for one second | [Missed](aot-cache.md). The election alone stops commits for 52 to 59 ms, which is ten times the p99. A rolling restart was not measured. |
+| T7 | A start from the cache in 4 s on two cores | 5.6 s at best | [Missed](sizing.md#the-targets-that-remain-missed) |
+| T8 | 60 cold mirrors in 60 s, or 30 with peers | 67 and 82 s | [Missed](time-at-full-size.md#what-stands-in-the-way): the mirrors' processors |
+| T9 | One read-modify-write for each latency, also at ten times the load; 2.5 attempts; others' p99 1.5 times; 6,000 guarded writes | 0.91 and 0.68; 2.3; 1.5 and 2.8 times; 5,996 | Missed at ten times the load, in one Local run, and not analyzed. [0.4.0](#verdicts-on-040) met the rate on separate machines, where a turn is longer. |
+| T10 | 100,000 rows a second at 1.5 times the p99; 75,000 on separate machines | 35,000 at 1.0 to 2.1 times; 28,400 | [Missed](first-bulk-job.md#the-bound) |
+| T11 | A slow machine: 1.5 times after 1 s, and no failure | At most 1.3 times after 2 s, in nine faults of one Local run | Met, as far as the harness resolves it |
+| T12 | A heavy client causes no election or refusal | None in 24 cases with 16 threads, in one Local run | Met; [known issues](../docs/known-issues.md) has exceptions |
+| T13 | A deploy: twice the p99, and no failure | 705 failed, in one Local run whose control phase failed too | [Missed](saturated-machines.md#the-saturated-fleet): new JVMs need 7 cores to compile, and none is free. [A warm-up](library-warm-up.md) and [fewer snapshots](mirror-cache.md#small-copies-of-a-busy-store) were built; one run before the latter failed 3,825. |
+| T14 | 1,000 mirrors: 20 ms on 32 cores; a leader's loss refuses no read | 182 ms; none refused | [Missed](wide-fleet.md) for the p99, whose bound is 3 ms; met for the reads |
+| T15 | A partial mirror: 0.01 core, serving in 1.5 s | 0.021; 2.1 s cold | [Missed](sizing.md#the-targets-that-remain-missed) |
+| T16 | Two regions: one stream each, and 1.1 times the p99 at home | One stream; 1.46 times | [Missed](sizing.md#the-targets-that-remain-missed) for the p99 |
+| T17 | 50 million rows in 3 times the time of 20 million; an import in 60 s | [At most 2.0 times](large-stores.md); 97 s | [Missed](sizing.md#the-targets-that-remain-missed) for the import |
+
 ## The targets of 0.4.0
 
 The targets changed between releases, so each table of verdicts repeats those of its time. The load is 6,000 transactions a second and 60 mirrors unless stated.
