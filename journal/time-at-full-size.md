@@ -214,5 +214,5 @@ No transaction failed, no read was refused, and no mirror reloaded. 0.5.0 was no
 - **The round trip's tail, and then the hot keys.** At 6,000 a second the network is most of the slowest transactions' time; at 25,000 the retry lock is, because each turn pays that tail. No node's cores, link or disk were full.
 - **The median at 20 million rows was worse than that of 0.5.0:** by 1.2 to 1.5 ms at 6,000 a second, and by 3.7 at 25,000. The bound explains 0.6 ms of each, and the nodes had more steal. One pair cannot say whether the rest is the product's.
 - **Cold starts are bound by the mirrors' processors,** with five mirrors on each VM. With peers the one run took 15 s longer, and spared only the store's links.
-- The power losses found a bug in 9eaee297. They ran from another path than the AOT cache was created at, and each start logged a `NullPointerException` from `ClassLinker` and ended its warm-up early.
+- The power losses found a bug in 9eaee297. They ran from another path than the AOT cache was created at, and each start logged a `NullPointerException` from `ClassLinker` and ended its warm-up early. It now finds a jar through the class's resource, and a moved installation starts without the warning.
 - Not run: `hot`, `heavy`, `degraded`, overload and replicas on separate machines, and a power loss at 20 million rows.
