@@ -96,3 +96,31 @@ would also lock out every running 0.1.0 mirror during the upgrade. The changelog
 One run failed its last check on that warning, just after a node's start. A starting node is slow, so a client's connect timeout can end during the handshake, and the client then sends `close_notify`.
 Netty takes the engine's `NOT_HANDSHAKING` for success, and the session has no certificate. If the client has not read `ServerHello` yet, the JDK reports "Unexpected exception" instead.
 `MutualTlsTest.handshakeThatTheClientAbandonsLogsNoWarning` gave both messages. The connection was always refused; it now ends as any other closed one does. The script accepts the two messages only from 0.5.0.
+
+## From 0.5.0 to the release of 0.6.0
+
+The driver now also requires that a keyspace, a schema, an expiring index, a replica and a lease are refused while one node runs 0.5.0. After the upgrade it uses all five and a set update,
+while two mirrors and a `StoreClient` of 0.5.0 continue. All runs of this table had `--no-faults`, on 4 to 11 saturated cores that other jobs shared.
+
+| Commit | Reads | Transfers | Refused, failed or wrong | Result |
+|---|---|---|---|---|
+| 753503b3 | 498,687 | 208,543 | 0 | Failed after the load. The driver still expected the library to use a cache that it [now ignores](supported-releases.md#what-an-old-mirrors-cache-omits). |
+| bf5475e9, with the AOT cache | Not counted | Not counted | 5 calls of the starting `StoreClient` | Failed with two nodes upgraded: `status` did not name nodes 3 to 5 as outdated. Its output was not kept. That client had reached no node, so we suspect starvation. |
+| bf5475e9, on more cores | 258,396 | 153,762 | 0 | Passed. All 13,864 acknowledged rows were stored, and both backups restored. |
+
+In the last run, one of 534 puts of etcdctl failed; its message was not kept. The new `put` failed 25 times with `UNSUPPORTED_VERSION` or `NO_QUORUM`, as it does before the upgrade is complete.
+Four more runs, two of them with faults, ended in the set-up, before any node was upgraded: a command of 0.5.0 exceeded its connect or read timeout. The driver now repeats the import.
+
+The steps of the manual were also followed by hand, on five TLS nodes with 30,000 rows, at 9eaee297 and 753503b3:
+
+| Check | Result |
+|---|---|
+| Four nodes run 0.6.0, lead, compact and apply updates, and then return to 0.5.0 | `verify` passes, and the updates are stored. Updates need only a new leader, because it logs them as puts. |
+| 0.5.0 on an upgraded directory | It exits, and changes no file. |
+| 0.5.0 restores a backup of 0.6.0 | Refused until the last keyspace, schema, expiring index and lease was gone. It then had the same rows. |
+| A continuous backup of 0.5.0 runs while those are created | 0.6.0 restores all of them from it. **0.5.0 restores it without an error,** and cannot represent them. |
+| 0.5.0 restores a directory that 0.6.0 has continued | **It restores the last revision that it saved itself,** and prints that revision. A run changes no file of an earlier one, so the old catalog remains. |
+| `vouch` of 0.5.0 on new nodes | `UNAVAILABLE`, because the node closes the connection. |
+| A mirror returns to 0.5.0 | It ignores the new cache, and loads from the store. |
+
+The manual had no steps for a return, and placed the last chance for one after `status` instead of at the last node's start. Not covered: the full rate or size.

@@ -48,3 +48,44 @@ Two mirrors and a `StoreClient` of 0.5.0 transfer amounts between 200 accounts, 
 
 The second run includes the time without any node. The first run found that `status` still called an upgraded cluster 0.5.0. The data commands of 0.6.0 fail while the leader runs 0.5.0,
 like any new `StoreClient`. A three-node cluster of 0.4.0 that was stopped and started on 0.6.0 repaired its index and passed `verify`.
+
+## What an old mirror's cache omits
+
+The catalog of prefixes and the expiring flag are encoded so that a mirror of 0.5.0 ignores them. It therefore also omits them from its cached snapshot, and the digest covers only rows and
+index entries. The library of 0.6.0 loaded such a cache, and from then on `listSchemas` was empty and `listIndexes` called an expiring index a plain one. The documented order of an upgrade leads there:
+features may be used before the applications are deployed. The tests had opened a cache of 0.5.0 only in 0.5.0 once those features were in use.
+
+| Option | Verdict |
+|---|---|
+| Ignore every cache of an earlier release | Each mirror would load from the store at the first deploy, although most stores use no new feature by then. |
+| Add the catalog to the digest, or its hash to each probe | A wire change for a case that occurs once, and the reload would count as a digest mismatch. |
+| **Before such a snapshot loads, read the catalog from a majority** | Chosen in 5c119e59. If the store has none of these entries, the stream drops any that the snapshot lacks. Otherwise the cache is ignored, also if its log would have supplied them. |
+
+`CompatibilityTest` opens two caches that `record-omitting-cache` wrote with 0.5.0. Both tests fail without the check.
+
+## The API of 0.6.0 against 0.5.0
+
+The unchanged examples of 0.5.0, its Spring Boot service and the Java blocks of its README, tutorial, API page and revocation page passed their 11 tests on the library of 9eaee297.
+
+| Comparison | Breaks |
+|---|---|
+| `javap -protected` of the exported packages of both releases' jars | `AdminClient.vouch`; the constructors of `MirrorStatistics` and `NodeStatus`; abstract methods in six types; four enum constants; and members that are no API. The changelog lacked the enum constants, `NodeStatus`, `BulkWriter` and `AdminClient`. |
+| The options of every command, from picocli's model | Only those of `vouch`, which now prints the matching `recover` command. |
+
+## New data of each release
+
+`cli/src/test/compatibility/open-old-data EARLIER CURRENT TERM|KILL` writes random rows with a build of each release on three nodes: seven or eight indexes, deletes, values of 1 MB, binary keys,
+etcd writes, a checkpoint and a log tail. It ends the nodes during a write load. The current release must give the same rows, revisions, index answers and changes, from the directories and from each backup,
+and then serve a keyspace, a schema, an expiry and a lease. An index of which the earlier release omitted entries is compared only with a newly built one.
+
+| Release | Signal | Seed | Current commit | Rows | Index results | Changes | Backups | Result |
+|---|---|---|---|---|---|---|---|---|
+| 0.1.0 | KILL | 18515 | 753503b3 | 9,115 | 70,486 | 4,619 | File | Passed |
+| 0.1.0 | TERM | 27593 | bf5475e9 | 9,445 | 73,050 | 4,589 | File | Passed |
+| 0.2.0 | TERM | 31720 | 753503b3 | 9,415 | 72,853 | 4,619 | File | Passed |
+| 0.3.0 | KILL | 4260 | 9eaee297 | 9,056 | 78,857 | 4,658 | File, continuous | Passed |
+| 0.4.0 | KILL | 29828 | 753503b3 | 9,339 | 81,675 | 4,682 | File, continuous | Passed |
+| 0.5.0 | KILL | 3455 | bf5475e9 | 9,631 | 84,233 | 4,687 | File, continuous | Passed |
+
+Three earlier runs failed in the driver: a heap too small for the options of 0.1.0, an empty answer of an index through an array in 0.1.0, and a starved shell that answered `NOT_READY`.
+The other combinations of release and signal did not run.

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +63,7 @@ final class UpgradeApplication {
       }
       printJson(Map.of("load", COUNTS));
       compareIndexWithRows(client);
+      printGrants(client);
       if (client instanceof Mirror mirror) {
         printJson(
             Map.of(
@@ -163,6 +165,16 @@ final class UpgradeApplication {
       snapshot.forEach(ROWS.getIndex("by_owner").select("acme"), row -> indexedKeys.add(row.key()));
       printJson(Map.of("indexes_all_rows", indexedKeys.equals(allKeys)));
     }
+  }
+
+  /** The script writes these rows with features that the previous release lacks. */
+  private static void printGrants(Client client) {
+    Map<String, String> valuesByKey = new HashMap<>();
+    client
+        .readFresh(view -> view.find(Table.ofStrings("grants/").selectAll()))
+        .value()
+        .forEach(row -> valuesByKey.put(row.key(), row.value()));
+    printJson(Map.of("grants", valuesByKey));
   }
 
   private static void printJson(Map<String, Object> members) {
