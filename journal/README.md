@@ -159,6 +159,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [unresolved-index-drop](unresolved-index-drop.md): An audit must resolve every undecided id, or its model misses the drop of an index.
 - [audit-rate](audit-rate.md): The fault test reports the rate that it saves, which exposed the cost of validating key ranges.
 - [compression-and-feed-audit](compression-and-feed-audit.md): An independent test of compressed mirrors, the change feed, leases, bulk guards and `init` on real processes: one outage, and what held.
+- [audit-of-0.6.0](audit-of-0.6.0.md): The promises of 0.6.0 with their checks, the planted faults that those catch and miss, and the final runs.
 - [damaged-input](damaged-input.md): The new decoders under damaged and oversized input: a schema is limited by its estimated heap, and keeps one error.
 - [long-pause-and-second-checks](long-pause-and-second-checks.md): Mirrors paused for ten minutes, late fixes under other inputs, and a review of loosened tests.
 - [revocation-check](revocation-check.md): The documented revocation withstood a second model's attempts; shorter ones can still be undone.
