@@ -161,7 +161,8 @@ No phase met 20 ms, but 500 a second did in the second phase of each failover ru
 
 We had expected it to sustain 2,000, so the last row was added. The causes of its failures were not recorded, and may include choices of our etcd client.
 
-**Revmirror's one sweep, at 33c5521d, lost 572 s and compares nothing.** It failed 641 transactions at 6,000 a second, in its first phase, and had a p99 of 348 ms at 12,000, 2,970 at 24,000 and 5,004 at 45,000, of which 27,204 committed.
+**Revmirror's first sweep, at 33c5521d, lost 572 s and compares nothing.** It failed 641 transactions at 6,000 a second, in its first phase, and had a p99 of 348 ms at 12,000, 2,970 at 24,000 and 5,004 at 45,000, of which 27,204 committed.
+A second, at 32cc0ffa, lost 53 s and failed none. Its p99 was 29, 30, 48, 316, 1,230 and 3,425 ms, so no phase met 20 ms; it committed 31,619 of 32,000 and 37,861 of 45,000.
 On quiet hosts the same fleet has a p99 of 7 to 10 ms at 6,000 a second, [before each burst](speed-against-0.5.0.md#the-release). So its capacity is at least 6,000, and was not determined.
 
 ## The etcd API

@@ -120,6 +120,7 @@ The smaller window had 1.10 attempts instead of 1.16. Its bursts, with [the comm
 **The total is 1,024 since 94f2b4d6.** By Little's law, that halves the limit of a fleet whose clients are all 100 ms away, to about 10,000 transactions a second; this cost was not measured.
 7190c758 then added [shares in proportion to requests](burst-admission.md#shares-in-proportion-to-requests). With both, at 33c5521d, the bursts kept the gain, **but the peak's gain is not confirmed:**
 one run committed 96,779 of 120,000 while its host withheld 39 s, and one with `-Drevmirror.compressValues=true` committed 103,617, after p99s of 10 and 33 ms. Nothing in that run's output shows how much the mirrors compressed.
+A last run at 32cc0ffa lost 50 s. It had p99s of 533 and 62 ms, and committed 92,267 of 120,000, with 98,949 failures.
 
 ## The pipeline on its own thread
 

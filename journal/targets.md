@@ -15,7 +15,7 @@ The runs are in [speed-against-0.5.0](speed-against-0.5.0.md) (Local), [time-at-
 | T1 | Separate: a p99 of 1.25 times the bound | 1.7 and 1.8 times | [Missed](time-at-full-size.md#what-stands-in-the-way): the round trip's tail, then the hot keys |
 | T1 | Local, saturated: no failure or election, and 40 ms | Neither; 1,272, 37 and 47 ms | [Missed](saturated-machines.md#the-saturated-fleet) for the p99 in two of three runs. The bound is 7 ms, and the rest is waiting for cores. The run of 120 s was not made. |
 | T2 | Separate, 25,000 a second: 1.5 times the bound | 3.8 times | [Missed](time-at-full-size.md#what-stands-in-the-way) |
-| T2 | 8 mirrors: a capacity of 120,000 | 70,000; 90,000 in two of four runs | [Missed](peak-rate.md): the leader's core loop takes 11 µs a commit, against a bound of 2.5. A second thread was built and not kept. |
+| T2 | 8 mirrors: a capacity of 120,000 | 70,000; 90,000 in two of five runs | [Missed](peak-rate.md): the leader's core loop takes 11 µs a commit, against a bound of 2.5. A second thread was built and not kept. |
 | T3 | 300 mirrors: 1.5 times the bound | 2.2 times | [Missed](time-at-full-size.md#what-stands-in-the-way) |
 | T4 | Compressed reads as fast as 0.5.0 | 6 to 14% slower | [Missed](sizing.md#the-targets-that-remain-missed) |
 | T5 | A mirror takes 0.9 times the raw data | 0.88 after a load; 0.96 while it writes its cache's snapshot | Met after a load |
