@@ -90,6 +90,7 @@ F=KILL_NODE,PAUSE_NODE,ISOLATE_NODE,WIPE_DISK,ROLL_BACK_DISK,PAUSE_CLIENT,ISOLAT
 |---|---|---|---|---|---|---|---|---|
 | 74da9e7d | 600020 | `$H --operations --fault-delay-seconds 10` | 17 | 24 | 418,610 | 1,125, 4,564 | 0 | Passed, with one `recover` |
 | 33c5521d | 600030 | `$T` | 9 | 38 of 40 | 207,437 | 222, 896 | 0 | **Failed**: finding 3. It had one `recover` and three replicas. |
+| f5611495 | 600030 | `$T` | 16 | 40 | 212,828 | Not noted | 0 | Passed. It repeats the failed seed with more cores, and that replacement took 37 s. |
 | 33c5521d | 600031 | `$T` | 21 | 24 | 61,242 | 405, 1,114 | 0 | Passed |
 | 33c5521d | 600032 | `$H --fault-delay-seconds 25 --types $F` | 16 | 20 | 565,972 | 1,684, 4,272 | 0 | Passed |
 
