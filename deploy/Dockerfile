@@ -1,4 +1,4 @@
-# Build it in an unpacked distribution archive: docker build -f deploy/Dockerfile -t revmirror:0.6.0 .
+# Build it in an unpacked distribution archive: docker build -f deploy/Dockerfile -t revmirror:0.7.0 .
 ARG BASE_IMAGE=eclipse-temurin:25-jdk
 FROM ${BASE_IMAGE}
 

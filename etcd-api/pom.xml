@@ -7,7 +7,7 @@
   <parent>
     <groupId>io.revmirror</groupId>
     <artifactId>revmirror-parent</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
 
   <artifactId>revmirror-etcd-api</artifactId>

@@ -13,7 +13,7 @@
 
   <groupId>io.revmirror</groupId>
   <artifactId>revmirror-spring-boot-example</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <description>A Spring Boot service on a mirror, with readiness and metrics.</description>
 
   <properties>

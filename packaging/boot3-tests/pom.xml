@@ -13,7 +13,7 @@
 
   <groupId>io.revmirror</groupId>
   <artifactId>revmirror-boot3-tests</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <description>Tests the packaged jars beside older versions of Netty, Jackson, Micrometer and zstd-jni.</description>
 
   <properties>

@@ -7,9 +7,10 @@ package io.revmirror.protocol;
  */
 public enum WireVersion {
   V0_5_0,
-  V0_6_0;
+  V0_6_0,
+  V0_7_0;
 
-  public static final WireVersion CURRENT = V0_6_0;
+  public static final WireVersion CURRENT = V0_7_0;
 
   public boolean isAtLeast(WireVersion other) {
     return compareTo(other) >= 0;

@@ -42,11 +42,6 @@ final class MembershipChanger {
   long addReplica(int id, String address) {
     requireUnusedId(id);
     Membership membership = context.getMembership();
-    if (!membership.isUpgraded()) {
-      throw new RefusedException(
-          RefusedException.Reason.INVALID_ARGUMENT,
-          "replicas need every node to run 0.6.0; finish the upgrade before adding node " + id);
-    }
     if (membership.members().stream().filter(Member::isReplica).count() >= MAX_REPLICA_COUNT) {
       throw new RefusedException(
           RefusedException.Reason.INVALID_ARGUMENT,

@@ -29,7 +29,7 @@ final class PeerAnnouncements {
     for (Member member : membership.members()) {
       String name = namesById.get(member.id());
       if ((name != null && !name.equals(membership.identityNamesById().get(member.id())))
-          || findNewAddress(membership, member) != null) {
+          || findNewAddress(member) != null) {
         return true;
       }
     }
@@ -42,7 +42,7 @@ final class PeerAnnouncements {
     mergedNames.keySet().removeIf(id -> membership.findMember(id) == null);
     Membership updated = membership.withIdentityNames(mergedNames);
     for (Member member : membership.members()) {
-      String address = findNewAddress(membership, member);
+      String address = findNewAddress(member);
       if (address != null) {
         updated = updated.withMember(member.withAnnouncedAddress(address));
       }
@@ -50,13 +50,8 @@ final class PeerAnnouncements {
     return updated;
   }
 
-  /** The format of 0.5.0 has no announced addresses. */
-  private @Nullable String findNewAddress(Membership membership, Member member) {
+  private @Nullable String findNewAddress(Member member) {
     String address = addressesById.get(member.id());
-    return address == null
-            || !membership.isUpgraded()
-            || member.announcedAddresses().contains(address)
-        ? null
-        : address;
+    return address == null || member.announcedAddresses().contains(address) ? null : address;
   }
 }

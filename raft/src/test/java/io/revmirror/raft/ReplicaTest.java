@@ -37,12 +37,6 @@ class ReplicaTest {
   }
 
   @Test
-  void additionNeedsAnUpgradedCluster() {
-    RaftNode leader = new Cluster(3, 1, /* isUpgraded= */ false).waitForLeader().getRaft();
-    assertThatThrownBy(() -> leader.addReplica(4, "node-4")).hasMessageContaining("0.6.0");
-  }
-
-  @Test
   void seventeenthReplicaIsRefused() {
     for (int count = 0; count < 16; count++) {
       cluster.addReplica();

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * The status of a cluster, as {@code status --json} prints it and the status page reads it.
  *
  * @param revision the leader's, or else the highest of any node
- * @param clusterUpgraded whether the rolling upgrade to 0.6.0 has completed; null if no node knows
+ * @param clusterUpgraded whether the rolling upgrade to 0.7.0 has completed; null if no node knows
  *     the membership
  * @param commitLatency the leader's, over the last seconds
  */

@@ -123,14 +123,14 @@ final class StatusText {
       return "";
     }
     if (status.clusterUpgraded()) {
-      return "\ncluster version 0.6.0: every member is upgraded";
+      return "\ncluster version 0.7.0: every member is upgraded";
     }
     List<Integer> outdatedIds =
         status.nodes().stream()
             .filter(StatusDocument.Node::outdated)
             .map(StatusDocument.Node::id)
             .toList();
-    return "\ncluster version below 0.6.0: the rolling upgrade has not completed"
+    return "\ncluster version below 0.7.0: the rolling upgrade has not completed"
         + (outdatedIds.isEmpty() ? "" : "; nodes " + outdatedIds + " run an earlier version");
   }
 

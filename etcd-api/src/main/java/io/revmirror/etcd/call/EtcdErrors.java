@@ -19,9 +19,6 @@ public final class EtcdErrors {
       Status.INVALID_ARGUMENT.withDescription("etcdserver: lease is provided");
   public static final Status LEASE_TTL_TOO_LARGE =
       Status.OUT_OF_RANGE.withDescription("etcdserver: too large lease TTL");
-  public static final Status LEASES_NEED_UPGRADE =
-      Status.FAILED_PRECONDITION.withDescription(
-          "an etcd lease needs every node on 0.6.0; `revmirror status` shows the state of the upgrade");
   public static final Status INVALID_SORT_OPTION =
       Status.INVALID_ARGUMENT.withDescription("etcdserver: invalid sort option");
   public static final Status TOO_MANY_OPERATIONS =

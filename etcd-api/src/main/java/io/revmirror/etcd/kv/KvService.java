@@ -209,8 +209,7 @@ public final class KvService implements BindableService {
   private CompletableFuture<EncodedTxnResponse> runTransaction(
       TxnRequest request, ResponseMemory memory) {
     Caller caller = Caller.getCurrent();
-    return switch (TxnValidator.validateRequest(
-        request, caller.identity(), store.isClusterUpgraded())) {
+    return switch (TxnValidator.validateRequest(request, caller.identity())) {
       case WRITE -> {
         responder.requireCapacity(caller.clientId(), 0);
         yield submitWrite(caller.createLeaderRequest().setTxn(request).build());

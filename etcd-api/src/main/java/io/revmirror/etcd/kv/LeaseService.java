@@ -161,14 +161,9 @@ final class LeaseService extends LeaseGrpc.LeaseImplBase {
         observer, () -> readTable(caller, revision -> listLeases(caller, revision)));
   }
 
-  /** A leader of 0.5.0 would take a lease request for an empty transaction. */
-  private LeaderRequest.Builder createLeaderRequest(Caller caller, Role requiredRole) {
+  private static LeaderRequest.Builder createLeaderRequest(Caller caller, Role requiredRole) {
     EtcdErrors.requireCondition(
         caller.identity().hasRole(requiredRole), EtcdErrors.PERMISSION_DENIED);
-    // A node that has just started may not have read the membership yet.
-    EtcdErrors.requireCondition(
-        store.isClusterUpgraded(),
-        store.hasCaughtUp() ? EtcdErrors.LEASES_NEED_UPGRADE : EtcdErrors.NO_LEADER);
     return caller.createLeaderRequest();
   }
 

@@ -36,20 +36,17 @@ final class TxnValidator {
   }
 
   private final Identity identity;
-  private final boolean allowsLeases;
   private int totalOperationCount;
   private boolean hasWrite;
   private boolean hasLinearizableRead;
   private boolean hasLocalRead;
 
-  private TxnValidator(Identity identity, boolean allowsLeases) {
-    this.allowsLeases = allowsLeases;
+  private TxnValidator(Identity identity) {
     this.identity = identity;
   }
 
-  /** {@code allowsLeases} is false while a leader of 0.5.0, which ignores them, may execute it. */
-  static Access validateRequest(TxnRequest request, Identity identity, boolean allowsLeases) {
-    TxnValidator validator = new TxnValidator(identity, allowsLeases);
+  static Access validateRequest(TxnRequest request, Identity identity) {
+    TxnValidator validator = new TxnValidator(identity);
     validator.checkTransaction(request, 0);
     if (validator.hasWrite) {
       collectWrites(request);
@@ -106,7 +103,6 @@ final class TxnValidator {
     requireCondition(!put.getIgnoreValue() || put.getValue().isEmpty(), EtcdErrors.VALUE_PROVIDED);
     if (put.getLease() != 0) {
       requireCondition(!put.getIgnoreLease(), EtcdErrors.LEASE_PROVIDED);
-      requireCondition(allowsLeases, EtcdErrors.LEASES_NEED_UPGRADE);
     }
   }
 

@@ -46,7 +46,7 @@ class TxnRevisionsTest {
 
   /** Returns 1 if the executions were compared, and 0 if the leader would execute again. */
   private int compareExecutions(TxnRequest request) {
-    TxnValidator.validateRequest(request, Identity.LOOPBACK, true);
+    TxnValidator.validateRequest(request, Identity.LOOPBACK);
     long evaluatedRevision = state.getRevision();
     EncodedTxnResponse early = executeRequest(request, state.createDraft(1 << 20));
     for (int count = 0; count < OVERTAKING_COMMIT_COUNT; count++) {

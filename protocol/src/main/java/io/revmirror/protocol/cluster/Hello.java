@@ -18,13 +18,13 @@ import org.jspecify.annotations.Nullable;
 public record Hello(int version, Kind kind, @Nullable UUID clusterId, int nodeId, String clientName)
     implements Message {
   /** The version of connections from clients. A node accepts each {@link WireVersion}. */
-  public static final int PROTOCOL_VERSION = 5;
+  public static final int PROTOCOL_VERSION = 6;
 
   /**
    * The version of connections between store nodes. A node also accepts the previous one until the
    * cluster has been upgraded.
    */
-  public static final int PEER_PROTOCOL_VERSION = 6;
+  public static final int PEER_PROTOCOL_VERSION = 7;
 
   /** The version of connections between mirrors, whose messages are those of 0.5.0. */
   public static final int MIRROR_PROTOCOL_VERSION = 1;
@@ -65,8 +65,8 @@ public record Hello(int version, Kind kind, @Nullable UUID clusterId, int nodeId
   public String describeRelease() {
     List<String> releases =
         kind == Kind.PEER
-            ? List.of("0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0")
-            : List.of("0.1.0 or 0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0");
+            ? List.of("0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0")
+            : List.of("0.1.0 or 0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0");
     return version >= 1 && version <= releases.size()
         ? "release " + releases.get(version - 1)
         : "an unknown release";
@@ -80,8 +80,9 @@ public record Hello(int version, Kind kind, @Nullable UUID clusterId, int nodeId
   private int getProtocolVersion(WireVersion wireVersion) {
     int age =
         switch (wireVersion) {
-          case V0_5_0 -> 1;
-          case V0_6_0 -> 0;
+          case V0_5_0 -> 2;
+          case V0_6_0 -> 1;
+          case V0_7_0 -> 0;
         };
     return switch (kind) {
       case CLIENT -> PROTOCOL_VERSION - age;

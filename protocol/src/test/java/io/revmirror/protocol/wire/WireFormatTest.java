@@ -16,6 +16,8 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Pins the protocol versions, one frame of every message type, and the order of their enums. */
 class WireFormatTest {
@@ -48,16 +50,18 @@ class WireFormatTest {
         .hasSameTextualContentAs(EXPECTED_FILE);
   }
 
-  /** Never regenerate that file. Remove a line only together with its message type. */
-  @Test
-  void framesOf050AreDecodedAndEncodedAsIn050() throws IOException {
-    for (String line : Files.readAllLines(Path.of("src/test/resources/frames-0.5.0.txt"))) {
+  /** Never regenerate these files. Remove a line only together with its message type. */
+  @ParameterizedTest
+  @CsvSource({"V0_5_0, frames-0.5.0.txt", "V0_6_0, frames-0.6.0.txt"})
+  void framesOfAReleaseAreDecodedAndEncodedAsInThatRelease(WireVersion version, String fileName)
+      throws IOException {
+    for (String line : Files.readAllLines(Path.of("src/test/resources", fileName))) {
       String expected = line.substring(line.indexOf(' ') + 1);
       ByteReader reader = new ByteReader(HexFormat.of().parseHex(expected));
       reader.skipBytes(FrameCodec.PREFIX_BYTES);
-      Frame frame = FrameCodec.readBody(reader, WireVersion.V0_5_0);
+      Frame frame = FrameCodec.readBody(reader, version);
       ByteWriter writer = new ByteWriter();
-      FrameCodec.writeFrame(writer, frame.requestId(), frame.message(), WireVersion.V0_5_0);
+      FrameCodec.writeFrame(writer, frame.requestId(), frame.message(), version);
 
       assertThat(HexFormat.of().formatHex(writer.toByteArray())).as(line).isEqualTo(expected);
     }

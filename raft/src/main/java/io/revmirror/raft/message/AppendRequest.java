@@ -26,11 +26,6 @@ public record AppendRequest(
     @Nullable Fingerprint fingerprint)
     implements RaftMessage {
 
-  public AppendRequest withoutFingerprint() {
-    return new AppendRequest(
-        term, previous, entries, commitIndex, baseIndex, round, admission, null);
-  }
-
   /** Makes {@code incarnation} verified once it has synced the leader's log up to {@code index}. */
   public record Admission(long incarnation, long index) {}
 

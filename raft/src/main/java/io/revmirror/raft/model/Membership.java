@@ -43,11 +43,11 @@ public record Membership(
     List<String> revokedNames,
     Map<Integer, String> identityNamesById,
     VouchedLog vouchedLog) {
-  /** The format of 0.6.0. */
-  public static final int FORMAT_VERSION = 6;
+  /** The format of 0.7.0. It has the fields of 0.6.0, which refuses it. */
+  public static final int FORMAT_VERSION = 7;
 
-  /** Written until every member has run 0.6.0. Memberships of earlier formats decode as this. */
-  public static final int FORMAT_VERSION_OF_0_5_0 = 5;
+  /** Written until every member has run 0.7.0. Memberships of earlier formats decode as this. */
+  public static final int FORMAT_VERSION_OF_0_6_0 = 6;
 
   /** The membership known to a node with an empty disk. */
   public static final Membership EMPTY = of(List.of()).withUpgraded(false);
@@ -55,6 +55,7 @@ public record Membership(
   /** Stands for the incarnation of a node that no leader has started to admit. */
   public static final long NO_INCARNATION = 0;
 
+  private static final byte FORMAT_VERSION_OF_0_5_0 = 5;
   private static final byte FORMAT_VERSION_WITHOUT_NAMES = 2;
   private static final byte FORMAT_VERSION_WITHOUT_INCARNATIONS = 1;
 
@@ -229,7 +230,7 @@ public record Membership(
         leavingId,
         removedIds,
         incarnationsById,
-        isUpgraded ? FORMAT_VERSION : FORMAT_VERSION_OF_0_5_0,
+        isUpgraded ? FORMAT_VERSION : FORMAT_VERSION_OF_0_6_0,
         revokedNames,
         identityNamesById,
         vouchedLog);
@@ -307,9 +308,7 @@ public record Membership(
     for (Member member : members) {
       writeString(buffer.putInt(member.id()), member.address());
       buffer.put((byte) member.kind().ordinal());
-      if (isUpgraded()) {
-        writeStrings(buffer, member.announcedAddresses());
-      }
+      writeStrings(buffer, member.announcedAddresses());
     }
     buffer.putInt(leavingId).putInt(removedIds.size());
     removedIds.forEach(buffer::putInt);
@@ -354,7 +353,7 @@ public record Membership(
           leavingId,
           removedIds,
           version == FORMAT_VERSION_WITHOUT_INCARNATIONS ? Map.of() : readIncarnations(buffer),
-          Math.max(version, FORMAT_VERSION_OF_0_5_0),
+          Math.max(version, FORMAT_VERSION_OF_0_6_0),
           version > FORMAT_VERSION_WITHOUT_NAMES ? readStrings(buffer) : List.of(),
           version >= FORMAT_VERSION_OF_0_5_0 ? readIdentityNames(buffer) : Map.of(),
           version >= FORMAT_VERSION_OF_0_5_0 ? VouchedLog.readFrom(buffer) : VouchedLog.NONE);

@@ -52,14 +52,14 @@ class MembershipTest {
   }
 
   @Test
-  void keepsVersion5UntilTheClusterIsUpgraded() {
+  void keepsVersion6UntilTheClusterIsUpgraded() {
     Membership previous =
         membership
             .withRevokedNames(List.of("writer"))
             .withIdentityNames(Map.of(1, "node-1"))
             .withUpgraded(false);
-    assertThat(previous.encode()[0]).isEqualTo((byte) 5);
-    assertThat(previous.withoutMember(4).encode()[0]).isEqualTo((byte) 5);
+    assertThat(previous.encode()[0]).isEqualTo((byte) 6);
+    assertThat(previous.withoutMember(4).encode()[0]).isEqualTo((byte) 6);
     assertThat(Membership.decode(previous.encode())).isEqualTo(previous);
   }
 
@@ -77,6 +77,17 @@ class MembershipTest {
             Membership.of(List.of(new Member(7, "a", true)))
                 .withRevokedNames(List.of("w"))
                 .withUpgraded(false));
+  }
+
+  @Test
+  void decodesVersion5WithoutAnnouncedAddresses() {
+    Membership expected = Membership.of(List.of(new Member(7, "a", true))).withUpgraded(false);
+    String version6 = HexFormat.of().formatHex(expected.encode());
+    String member = "0000000100000007000000016101";
+    String version5 = version6.replace("06" + member + "00000000", "05" + member);
+
+    assertThat(version5).startsWith("05");
+    assertThat(Membership.decode(HexFormat.of().parseHex(version5))).isEqualTo(expected);
   }
 
   @Test

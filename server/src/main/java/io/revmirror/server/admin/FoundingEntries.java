@@ -122,7 +122,7 @@ final class FoundingEntries {
         Member.NONE,
         removedIds,
         Map.of(),
-        Membership.FORMAT_VERSION,
+        previous.formatVersion(),
         previous.revokedNames(),
         previous.identityNamesById(),
         previous.vouchedLog());

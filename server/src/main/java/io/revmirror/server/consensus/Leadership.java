@@ -242,9 +242,9 @@ public final class Leadership {
         && revision >= raft.getMembership().minRevision();
   }
 
-  /** A term without commits needs no epoch, and a node of 0.5.0 cannot decode one. */
+  /** A term without commits needs no epoch. */
   private ChangeBatch startEpochIfFirst(ChangeBatch batch) {
-    if (epochTerm == raft.getTerm() || !batch.hasCommits() || !raft.getMembership().isUpgraded()) {
+    if (epochTerm == raft.getTerm() || !batch.hasCommits()) {
       return batch;
     }
     epochTerm = raft.getTerm();

@@ -18,7 +18,6 @@ import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.transfer.BandwidthBudget;
 import io.revmirror.protocol.transfer.QueueMonitor;
 import io.revmirror.raft.RaftNode;
-import io.revmirror.raft.message.AppendRequest;
 import io.revmirror.raft.message.OutboundMessage;
 import io.revmirror.raft.message.RaftMessage;
 import io.revmirror.raft.model.LogPosition;
@@ -161,14 +160,9 @@ final class PeerLinks implements PeerConnection.Listener {
       PeerLink link = links.get(outbound.recipientId());
       PeerConnection connection = link == null ? null : link.selectConnection();
       if (connection != null) {
-        RaftMessage supported =
-            outbound.message() instanceof AppendRequest request
-                    && !connection.getWireVersion().isAtLeast(WireVersion.V0_6_0)
-                ? request.withoutFingerprint()
-                : outbound.message();
         connection.sendMessage(
             payloadsByMessage.computeIfAbsent(
-                supported, message -> new RaftPayload(RaftMessageCodec.encode(message))));
+                outbound.message(), message -> new RaftPayload(RaftMessageCodec.encode(message))));
       }
     }
   }
@@ -317,9 +311,7 @@ final class PeerLinks implements PeerConnection.Listener {
     connection.sendMessage(digestMonitor.createHeartbeat());
     quotaMonitor.createDetails().ifPresent(connection::sendMessage);
     connection.sendMessage(quotaMonitor.createStatus());
-    if (connection.getWireVersion().isAtLeast(WireVersion.V0_6_0)) {
-      connection.sendMessage(new PeerClock(context.environment().currentTimeMillis()));
-    }
+    connection.sendMessage(new PeerClock(context.environment().currentTimeMillis()));
   }
 
   private PeerLink getOrCreateLink(int peerId) {

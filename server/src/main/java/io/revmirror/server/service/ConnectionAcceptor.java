@@ -136,7 +136,9 @@ public final class ConnectionAcceptor {
     }
     return version != null && version.isAtLeast(minPeerVersion)
         ? null
-        : "upgrade node " + hello.nodeId() + " to 0.6.0";
+        : "upgrade node "
+            + hello.nodeId()
+            + (minPeerVersion == WireVersion.CURRENT ? " to 0.7.0" : " to 0.6.0");
   }
 
   private final class Handshake implements ConnectionHandler {

@@ -159,7 +159,6 @@ public final class ReplicatedState {
       List<EtcdDeletion> deletions) {
     ByteWriter writer = new ByteWriter().writeVarLong(compactRevision);
     sessions.writeTo(writer);
-    // Only an upgraded cluster has epochs, which 0.5.0 cannot decode.
     boolean hasEpochs = history.getEpochCount() > 0;
     if (hasEpochs || !history.skippedRanges().isEmpty() || !deletions.isEmpty()) {
       writer.writeList(history.skippedRanges(), SkippedRange::writeTo);

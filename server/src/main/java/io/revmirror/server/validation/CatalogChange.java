@@ -44,9 +44,6 @@ public record CatalogChange(
 
   /** Starts a build. It replaces a failed index of that name; an identical index is a no-op. */
   static CatalogChange ofCreate(PendingState pending, IndexSpec spec) {
-    if (spec.expiring()) {
-      pending.requireUpgradedCluster("an expiring index");
-    }
     IndexCatalog catalog = pending.getCatalog();
     IndexDefinition existing = catalog.findByName(spec.name());
     if (existing != null && existing.state() != IndexState.FAILED) {

@@ -73,7 +73,6 @@ public final class LeaseDraft {
   }
 
   public void grantLease(Lease lease) {
-    state.requireUpgradedCluster("an etcd lease");
     if (findLease(lease.id()) != null) {
       throw new CommitException(ErrorCode.PRECONDITION_FAILED, "etcdserver: lease already exists");
     }

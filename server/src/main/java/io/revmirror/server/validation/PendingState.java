@@ -116,14 +116,9 @@ public final class PendingState {
     return engine.getRevision();
   }
 
-  /** Refuses a {@code feature} whose state nodes of 0.5.0 would drop, while there may be any. */
-  void requireUpgradedCluster(String feature) {
-    if (!isClusterUpgraded) {
-      throw new CommitException(
-          ErrorCode.PRECONDITION_FAILED,
-          feature
-              + " needs every node on 0.6.0; `revmirror status` shows the state of the upgrade");
-    }
+  /** Returns whether every member has run 0.7.0, so that no node of 0.6.0 reads or leads again. */
+  public boolean isClusterUpgraded() {
+    return isClusterUpgraded;
   }
 
   public void setClusterUpgraded(boolean isUpgraded) {

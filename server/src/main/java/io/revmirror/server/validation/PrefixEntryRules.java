@@ -4,7 +4,6 @@ import io.revmirror.engine.model.Limits;
 import io.revmirror.engine.model.PrefixEntry;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.commit.Write;
-import java.util.Locale;
 
 /** Turns a client's {@link Write.PutPrefixEntry} into a change of the prefix catalog. */
 final class PrefixEntryRules {
@@ -12,7 +11,6 @@ final class PrefixEntryRules {
 
   /** Throws a {@link CommitException} if {@code requested} is refused. */
   static CatalogChange createChange(PendingState pending, PrefixEntry requested) {
-    pending.requireUpgradedCluster("a " + requested.kind().name().toLowerCase(Locale.ROOT));
     if (requested.prefix().length > Limits.MAX_KEY_BYTES) {
       throw new CommitException(
           ErrorCode.KEY_TOO_LARGE,

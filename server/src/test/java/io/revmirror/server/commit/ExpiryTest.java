@@ -149,16 +149,6 @@ class ExpiryTest {
         .contains("/at is in an array");
   }
 
-  @Test
-  void indexIsRefusedUntilTheClusterIsUpgraded() {
-    leader.getPipeline().setClusterUpgraded(false);
-
-    session
-        .beginTransaction()
-        .addWrite(new Write.CreateIndex(SPEC))
-        .expectFailure(ErrorCode.PRECONDITION_FAILED);
-  }
-
   private void putWave() {
     TestTransaction transaction = session.beginTransaction();
     IntStream.range(0, WAVE_ROW_COUNT)

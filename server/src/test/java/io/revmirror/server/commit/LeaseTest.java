@@ -180,14 +180,6 @@ class LeaseTest {
   }
 
   @Test
-  void grantIsRefusedUntilTheClusterIsUpgraded() {
-    leader.getPipeline().setClusterUpgraded(false);
-
-    assertThatThrownBy(() -> grantLease(10))
-        .hasMessageContaining("an etcd lease needs every node on 0.6.0");
-  }
-
-  @Test
   void keysAreLimitedAndOnlyRecentReplacedVersionsAreRemembered() {
     grantLease(600);
     String prefix = "k".repeat(4000);

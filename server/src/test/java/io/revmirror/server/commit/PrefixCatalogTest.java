@@ -14,7 +14,6 @@ import io.revmirror.engine.model.PrefixEntry;
 import io.revmirror.engine.model.PrefixEntry.Kind;
 import io.revmirror.engine.model.PrefixEntry.Status;
 import io.revmirror.protocol.ErrorCode;
-import io.revmirror.protocol.commit.Write;
 import io.revmirror.server.validation.CommitException;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
@@ -62,15 +61,6 @@ class PrefixCatalogTest {
 
     assertThat(((CommitException) error).getCode()).isEqualTo(ErrorCode.LIMIT_EXCEEDED);
     assertThat(getPrefixes().entries()).isEmpty();
-  }
-
-  @Test
-  void clientEntryIsRefusedUntilTheClusterIsUpgraded() {
-    TestSession session = new TestSession(leader);
-    Write write = new Write.PutPrefixEntry(PrefixEntry.ofDropped(Kind.SCHEMA, new byte[1]));
-    leader.getPipeline().setClusterUpgraded(false);
-
-    session.beginTransaction().addWrite(write).expectFailure(ErrorCode.PRECONDITION_FAILED);
   }
 
   private static PrefixEntry createEntry(String prefix, int payloadBytes) {

@@ -19,11 +19,9 @@ import io.revmirror.protocol.runtime.ConnectionHandler;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.protocol.runtime.SystemEnvironment;
-import io.revmirror.raft.message.AppendRequest;
 import io.revmirror.raft.message.VoteKind;
 import io.revmirror.raft.message.VoteRequest;
 import io.revmirror.raft.message.VoteResponse;
-import io.revmirror.raft.model.DiskState;
 import io.revmirror.raft.model.LogPosition;
 import io.revmirror.raft.model.Member;
 import io.revmirror.raft.model.Membership;
@@ -49,7 +47,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Node 1 is real. The test plays node 2, whose listener runs release 0.5.0. */
+/** Node 1 is real. The test plays node 2, whose listener runs release 0.6.0. */
 class PeerLinksTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final long HEARTBEAT_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
@@ -79,36 +77,20 @@ class PeerLinksTest {
   void dialFallsBackToThePreviousVersion() throws IOException {
     startNode(false);
     assertThat(listener.waitForVoteRequest().recipientIncarnation()).isEqualTo(LOGGED_INCARNATION);
-    assertThat(listener.getMessages(Hello.class).map(Hello::version)).startsWith(6, 5);
-  }
-
-  @Test
-  void leaderSendsNoFingerprintToThePreviousVersion() throws IOException {
-    listener.grantsVotes = true;
-    startNode(false);
-
-    await()
-        .atMost(TIMEOUT)
-        .untilAsserted(
-            () ->
-                assertThat(listener.getMessages(RaftPayload.class))
-                    .map(payload -> RaftMessageCodec.decode(payload.bytes()))
-                    .filteredOn(AppendRequest.class::isInstance)
-                    .isNotEmpty()
-                    .allMatch(request -> ((AppendRequest) request).fingerprint() == null));
+    assertThat(listener.getMessages(Hello.class).map(Hello::version)).startsWith(7, 6);
   }
 
   @Test
   void callFallsBackToThePreviousVersion() {
     new RawClient(peerEndpoint).close();
 
-    assertThat(listener.getMessages(Hello.class).map(Hello::version)).containsExactly(5, 4);
+    assertThat(listener.getMessages(Hello.class).map(Hello::version)).containsExactly(6, 5);
   }
 
   @Test
   void acceptsThePreviousVersionBeforeTheUpgrade() throws IOException {
     startNode(false);
-    Recorder peer = dialNode(PEER_HELLO.withWireVersion(WireVersion.V0_5_0), 0, 0);
+    Recorder peer = dialNode(PEER_HELLO.withWireVersion(WireVersion.V0_6_0), 0, 0);
 
     assertThat(peer.waitForMessage(PeerState.class).recipientIncarnation())
         .isEqualTo(LOGGED_INCARNATION);
@@ -116,11 +98,12 @@ class PeerLinksTest {
 
   @ParameterizedTest
   @CsvSource({
+    "PEER, 5, release 0.5.0; upgrade node 2 to 0.6.0",
     "PEER, 4, release 0.4.0; upgrade node 2 to 0.6.0",
     "PEER, 1, release 0.1.0; upgrade node 2 to 0.6.0",
     "CLIENT, 3, release 0.4.0; upgrade this program to 0.5.0 or later",
     "CLIENT, 1, release 0.1.0 or 0.2.0; upgrade this program to 0.5.0 or later",
-    "CLIENT, 6, an unknown release; upgrade the nodes first"
+    "CLIENT, 7, an unknown release; upgrade the nodes first"
   })
   void refusalOfAVersionNamesItsReleaseAndTheRemedy(Hello.Kind kind, int version, String expected)
       throws IOException {
@@ -140,14 +123,14 @@ class PeerLinksTest {
     startNode(true);
 
     assertThat(
-            dialNode(PEER_HELLO.withWireVersion(WireVersion.V0_5_0), 0, 0)
+            dialNode(PEER_HELLO.withWireVersion(WireVersion.V0_6_0), 0, 0)
                 .waitForMessage(Failure.class)
                 .code())
         .isEqualTo(ErrorCode.UNSUPPORTED_VERSION);
     await().atMost(TIMEOUT).until(() -> listener.getMessages(Hello.class).count() >= 3);
-    assertThat(listener.getMessages(Hello.class).map(Hello::version)).containsOnly(6);
+    assertThat(listener.getMessages(Hello.class).map(Hello::version)).containsOnly(7);
     new RawClient(
-            node.getEndpoint(), null, Hello.forClient(null, "").withWireVersion(WireVersion.V0_5_0))
+            node.getEndpoint(), null, Hello.forClient(null, "").withWireVersion(WireVersion.V0_6_0))
         .close();
   }
 
@@ -229,32 +212,24 @@ class PeerLinksTest {
     loop.schedule(HEARTBEAT_INTERVAL_NANOS, () -> sendHeartbeats(connection, state));
   }
 
-  /** Records all messages, and answers a {@link Hello} as 0.5.0 does. */
+  /** Records all messages, and answers a {@link Hello} as 0.6.0 does. */
   private static final class Recorder implements ConnectionHandler {
     private final Queue<Message> messages = new ConcurrentLinkedQueue<>();
     private final CompletableFuture<Void> closure = new CompletableFuture<>();
-    private volatile boolean grantsVotes;
 
     @Override
     public void onMessage(Connection connection, long requestId, Message message) {
       messages.add(message);
-      if (message instanceof Hello hello && hello.findWireVersion() != WireVersion.V0_5_0) {
+      if (message instanceof Hello hello && hello.findWireVersion() != WireVersion.V0_6_0) {
         connection.send(
             requestId, new Failure(ErrorCode.UNSUPPORTED_VERSION, "version " + hello.version()));
       } else if (message instanceof Hello hello) {
-        connection.setWireVersion(WireVersion.V0_5_0);
+        connection.setWireVersion(WireVersion.V0_6_0);
         connection.send(requestId, new Welcome(CLUSTER_ID, 2, new Topology(0, 0, List.of())));
         if (hello.kind() == Hello.Kind.PEER) {
           connection.send(
               Connection.PUSH_REQUEST_ID, new PeerState(List.of(1, 2), ANY_PORT, 0, 0, 0, 0, 0));
         }
-      } else if (grantsVotes
-          && message instanceof RaftPayload payload
-          && RaftMessageCodec.decode(payload.bytes()) instanceof VoteRequest request) {
-        VoteResponse vote =
-            new VoteResponse(
-                request.term(), request.nonce(), true, 1, DiskState.UNVERIFIED, List.of(1, 2));
-        connection.send(Connection.PUSH_REQUEST_ID, new RaftPayload(RaftMessageCodec.encode(vote)));
       }
     }
 

@@ -108,8 +108,7 @@ class KeyspaceIsolationTest {
     createIndex(admin, IndexSpec.of("own", KEYSPACE, IndexField.ofJson("/name")));
     createIndex(secretWriter, IndexSpec.of(SECRET, SECRET + "/", IndexField.ofJson("/name")));
     writeRows(20);
-    // An upgraded cluster is a precondition, which a new one meets shortly after its start.
-    await().atMost(TIMEOUT).ignoreExceptions().until(() -> admin.createKeyspace(KEYSPACE) != null);
+    admin.createKeyspace(KEYSPACE);
     snapshotRevision = secretWriter.createKeyspace(SECRET + "/").revision();
     // Each node must have the last checkpoint, so that all downloads take the same.
     for (Endpoint endpoint : cluster.getEndpoints()) {
