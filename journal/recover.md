@@ -62,7 +62,7 @@ A majority need not remain, unlike with `vouch`, where operators started empty n
 | Count entries on a majority of the disks as committed, to shorten the tail | Wrong if one of those disks was rolled back and then copied the entry from a deposed leader |
 | Chosen: the leader scans the rows before it accepts commits | Each node of such a store scans its rows once after each start, in the background |
 
-The scan stores nothing, so a new leader simply continues it. A renumbering keeps `version`: a lower one would match an earlier write, and a higher one a lost commit.
+The new revisions [keep the order of the old ones](bug-renumbering-merges-revisions.md). The scan stores nothing, so a new leader simply continues it. A renumbering keeps `version`: a lower one would match an earlier write, and a higher one a lost commit.
 The unsynced file `commit-hint` shortens the tail from the last checkpoint to about a second.
 
 ## Measurements

@@ -6,6 +6,7 @@ import static io.revmirror.etcd.api.Compare.CompareResult.GREATER;
 import static io.revmirror.etcd.api.Compare.CompareResult.LESS;
 import static io.revmirror.etcd.api.Compare.CompareResult.NOT_EQUAL;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.admin.RecoveryOptions;
@@ -145,6 +146,25 @@ class EtcdAmbiguousRevisionTest extends ThreeNodeFixture {
 
     assertThat(isTrue(compareMod("large/", GREATER, lostRevision).setRangeEnd(toBytes("large0"))))
         .isTrue();
+  }
+
+  /** The range with which a waiter of a lock looks for its predecessor. */
+  @Test
+  void queueKeepsItsOrderAndRefusesAnOldBound() {
+    RangeRequest.Builder predecessors =
+        selectKey("a")
+            .setRangeEnd(toBytes("e"))
+            .setSortTarget(RangeRequest.SortTarget.CREATE)
+            .setSortOrder(RangeRequest.SortOrder.DESCEND);
+
+    predecessors.setMaxCreateRevision(readRow("c").getCreateRevision() - 1);
+    assertThat(etcd.getKv().range(predecessors.build()).getKvsList())
+        .map(row -> row.getKey().toStringUtf8())
+        .containsExactly("b", "a");
+
+    predecessors.setMaxCreateRevision(revisionsByKey.get("c") - 1);
+    assertThatThrownBy(() -> etcd.getKv().range(predecessors.build()))
+        .hasMessageContaining("required revision has been compacted");
   }
 
   @Test

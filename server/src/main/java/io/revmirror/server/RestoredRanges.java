@@ -15,14 +15,31 @@ final class RestoredRanges {
 
   /** Omits the ranges of a continuous backup whose tails start after the restored revision. */
   static List<SkippedRange> listRanges(SnapshotManifest backup, long firstRevision) {
+    return listRanges(
+        BackupAttachment.decode(backup).skippedRanges(), backup.revision(), firstRevision);
+  }
+
+  static List<SkippedRange> listRanges(
+      List<SkippedRange> backupRanges, long backupRevision, long firstRevision) {
+    List<SkippedRange> passedRanges =
+        backupRanges.stream().filter(range -> range.beforeRevision() <= backupRevision).toList();
     Stream<SkippedRange> inheritedRanges =
-        BackupAttachment.decode(backup).skippedRanges().stream()
-            .filter(range -> range.tail().committedRevision() < backup.revision())
-            .map(range -> convertRange(range, backup.revision()));
-    return Stream.concat(
-            inheritedRanges, Stream.of(new SkippedRange(backup.revision(), firstRevision)))
-        .map(SkippedRange::toRestoredRange)
-        .toList();
+        backupRanges.stream()
+            .filter(range -> range.tail().committedRevision() < backupRevision)
+            .map(
+                range ->
+                    convertRange(range, backupRevision)
+                        .toRestoredRange(isPartlyRenumbered(range, passedRanges, backupRevision)));
+    SkippedRange omittedRange = new SkippedRange(backupRevision, firstRevision);
+    return Stream.concat(inheritedRanges, Stream.of(omittedRange.toRestoredRange(false))).toList();
+  }
+
+  /** The renumbered rows of such a tail are above its later rows, until those follow. */
+  private static boolean isPartlyRenumbered(
+      SkippedRange range, List<SkippedRange> passedRanges, long backupRevision) {
+    return range.hasRenumberedTail()
+        && SkippedRange.renumberRevision(range.afterRevision(), passedRanges) > backupRevision
+        && range.beforeRevision() < backupRevision;
   }
 
   /** Of a range that ends after {@code backupRevision}, keeps only the tail up to that revision. */

@@ -9,6 +9,9 @@ import io.revmirror.etcd.api.RangeRequest.SortOrder;
 import io.revmirror.etcd.api.RangeRequest.SortTarget;
 import io.revmirror.etcd.api.RangeResponse;
 import io.revmirror.etcd.call.EtcdMessages;
+import io.revmirror.protocol.read.SkippedRange;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +31,7 @@ final class RangeReader {
   private final long limit;
   private final boolean isKeyOrder;
   private final EncodedRows selectedRows;
+  private final Consumer<StoredRow> rowCheck;
 
   private byte[] lastSelectedKey = {};
   private long nextSortBytes = MIN_SORT_INTERVAL_BYTES;
@@ -39,7 +43,9 @@ final class RangeReader {
       RangeRequest request,
       ResponseMemory memory,
       boolean chargesScannedRows,
-      ToLongFunction<StoredRow> leaseIds) {
+      ToLongFunction<StoredRow> leaseIds,
+      List<SkippedRange> skippedRanges) {
+    rowCheck = RevisionOrder.createRowCheck(request, skippedRanges);
     this.request = request;
     this.memory = memory;
     this.chargesScannedRows = chargesScannedRows;
@@ -88,6 +94,7 @@ final class RangeReader {
   }
 
   private boolean visitRow(StoredRow row) {
+    rowCheck.accept(row);
     scannedRowCount++;
     if (chargesScannedRows) {
       boolean hasValue = !request.getKeysOnly() || request.getSortTarget() == SortTarget.VALUE;

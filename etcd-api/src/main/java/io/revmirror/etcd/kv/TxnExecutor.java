@@ -188,7 +188,8 @@ final class TxnExecutor {
             request,
             memory,
             draft != null,
-            revision > 0 ? leases.getHistoricalLookup(revision) : leaseIds)
+            revision > 0 ? leases.getHistoricalLookup(revision) : leaseIds,
+            skippedRanges)
         .readRange(
             revision > 0 ? new MeteredRows(view.getRowsAt(revision), meter) : rows,
             draft == null ? pageCounts : null);

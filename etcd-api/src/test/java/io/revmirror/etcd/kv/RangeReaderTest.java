@@ -117,7 +117,8 @@ class RangeReaderTest {
   }
 
   private ByteString readRange(ResponseMemory memory) {
-    return new RangeReader(request.build(), memory, false, RangeReaderTest::computeLeaseId)
+    return new RangeReader(
+            request.build(), memory, false, RangeReaderTest::computeLeaseId, List.of())
         .readRange(engine.getWriterView(), null);
   }
 

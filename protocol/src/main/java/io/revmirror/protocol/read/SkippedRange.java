@@ -23,13 +23,16 @@ public record SkippedRange(long afterRevision, long beforeRevision, Tail tail) {
 
   private static final long RECOVERY_TERM = 0;
 
+  /** The {@code lastLogTerm} of a restored range whose renumbering the backup holds in part. */
+  private static final long INTERRUPTED_TERM = 1;
+
   /**
    * The commits before a range that a recovery committed without knowing whether they had been. A
    * lost leader may have given their revisions to other commits.
    *
    * @param committedRevision the revision that precedes them
-   * @param lastLogTerm 0, except after a {@code vouch} of 0.5.0. Only clients of that version read
-   *     it.
+   * @param lastLogTerm 0, except after a {@code vouch} of 0.5.0, for clients of that version, and
+   *     except for {@link #INTERRUPTED_TERM}
    * @param vouchTerm the same, or the kind of the range: {@link #RECOVERY_TERM} or {@link
    *     #RESTORE_TERM}
    * @param hasIntactMajority whether a majority of undamaged disks rules out such a leader
@@ -51,12 +54,17 @@ public record SkippedRange(long afterRevision, long beforeRevision, Tail tail) {
         new Tail(committedRevision, 0, RECOVERY_TERM, hasIntactMajority));
   }
 
-  /** Returns this range as a restored cluster holds it, whose terms start again. */
-  public SkippedRange toRestoredRange() {
+  /**
+   * Returns this range as a restored cluster holds it, whose terms start again.
+   *
+   * @param interruptsRenumbering whether the restored cluster must complete the renumbering
+   */
+  public SkippedRange toRestoredRange(boolean interruptsRenumbering) {
+    long lastLogTerm = interruptsRenumbering ? INTERRUPTED_TERM : 0;
     return new SkippedRange(
         afterRevision,
         beforeRevision,
-        new Tail(tail.committedRevision, 0, RESTORE_TERM, tail.hasIntactMajority));
+        new Tail(tail.committedRevision, lastLogTerm, RESTORE_TERM, tail.hasIntactMajority));
   }
 
   public static SkippedRange readFrom(ByteReader reader) {
@@ -126,10 +134,56 @@ public record SkippedRange(long afterRevision, long beforeRevision, Tail tail) {
     return isInTail(revision, ranges, SkippedRange::hasRenumberedTail);
   }
 
+  /** Returns whether {@code revision} is in a tail that a {@code vouch} of 0.5.0 may have left. */
+  public static boolean isInVouchedTail(long revision, List<SkippedRange> ranges) {
+    return isInTail(
+        revision,
+        ranges,
+        range -> !range.tail.hasIntactMajority && range.tail.vouchTerm != RECOVERY_TERM);
+  }
+
+  /**
+   * Returns the revision that replaces {@code revision} in a row, which is the same one unless it
+   * {@link #requiresRenumbering}. The nth commit of a tail becomes the nth after its range, so
+   * revisions keep their order and stay distinct.
+   *
+   * <p>A later range may have interrupted that renumbering. The commits that it had yet to make
+   * then count as the end of that range's tail.
+   */
+  public static long renumberRevision(long revision, List<SkippedRange> ranges) {
+    long newRevision = revision;
+    for (int index = 0; index < ranges.size(); index++) {
+      SkippedRange range = ranges.get(index);
+      long keptRevision =
+          range.hasRenumberedTail() ? range.tail.committedRevision : range.afterRevision;
+      if (newRevision > keptRevision
+          && (newRevision <= range.afterRevision || newRevision != revision)) {
+        newRevision =
+            range.beforeRevision
+                + countCommits(keptRevision, newRevision, ranges.subList(0, index));
+      }
+    }
+    return newRevision;
+  }
+
+  /** Counts the revisions above {@code afterRevision} through {@code lastRevision}. */
+  private static long countCommits(
+      long afterRevision, long lastRevision, List<SkippedRange> skippedRanges) {
+    long commitCount = lastRevision - afterRevision;
+    for (SkippedRange range : skippedRanges) {
+      if (range.afterRevision >= afterRevision && range.beforeRevision <= lastRevision) {
+        commitCount -= Math.max(0, range.beforeRevision - range.afterRevision - 1);
+      }
+    }
+    return commitCount;
+  }
+
   /** A recovery renumbers every tail, because a disk that was rolled back counts as undamaged. */
   public boolean hasRenumberedTail() {
     return tail.committedRevision < afterRevision
-        && (!tail.hasIntactMajority || tail.vouchTerm == RECOVERY_TERM);
+        && (!tail.hasIntactMajority
+            || tail.vouchTerm == RECOVERY_TERM
+            || (tail.vouchTerm == RESTORE_TERM && tail.lastLogTerm == INTERRUPTED_TERM));
   }
 
   private static boolean isInTail(

@@ -11,8 +11,6 @@ import io.revmirror.engine.batch.LeaseChange;
 import io.revmirror.engine.batch.OriginSection;
 import io.revmirror.engine.disk.DiskTasks;
 import io.revmirror.engine.model.CommitOrigin;
-import io.revmirror.engine.model.KeyRange;
-import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.Lease;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.engine.model.TransactionId;
@@ -20,42 +18,37 @@ import io.revmirror.protocol.read.SkippedRange;
 import io.revmirror.server.state.BatchMark;
 import io.revmirror.server.state.BatchMetadata;
 import io.revmirror.server.state.ReplicatedState;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Gives new revisions to the rows of an unconfirmed {@linkplain SkippedRange.Tail tail}, so that no
  * guard takes such a row for that of a lost commit with the same revision. Confined to the core
  * loop.
  *
- * <p>Every node scans its rows once, in key order, and waits at the first one of a tail. A leader
- * puts the values of those rows again before it accepts commits. A row never returns to a tail, so
- * the scan is complete for good, and nothing needs to be stored.
+ * <p>A leader puts the values of those rows again before it accepts commits. Lock queues and
+ * elections order rows by their revisions, so it repeats the tail commit by commit: each row gets
+ * the {@linkplain SkippedRange#renumberRevision new revisions} of its old ones, and a commit that
+ * has no row left is repeated empty. Those depend only on the ranges, so nothing needs to be
+ * stored, and another leader continues with the same numbers.
  */
 final class TailRenumberer {
   private static final CommitAuthor AUTHOR =
       CommitAuthor.STORE.withReason(CommitOrigin.RENUMBERING_REASON);
-  private static final int MAX_ROWS_PER_STEP = 50_000;
+  private static final int MAX_SELECTED_KEY_BYTES = 32 << 20;
   private static final int MAX_BYTES_PER_STEP = 8 << 20;
 
-  /** A commit ends with the row that reaches this size. */
-  private static final int COMMIT_BYTES = 512 << 10;
-
-  private static final int ROW_OVERHEAD_BYTES = 16;
+  /** Only a batch of one commit exceeds this size. */
+  private static final int MAX_BATCH_BYTES = 512 << 10;
 
   private static final long FOLLOWER_RETRY_DELAY_NANOS = SECONDS.toNanos(1);
 
-  /**
-   * The result of scanning some rows of {@code revision}.
-   *
-   * @param nextKey the first key that was not scanned, or null after the last row
-   */
-  private record Step(
-      long revision, long historyHash, List<StoredRow> tailRows, byte @Nullable [] nextKey) {}
+  /** The commits that must follow {@code revision}. */
+  private record Step(long revision, long historyHash, List<TailRows.Commit> commits) {}
 
   private final NodeContext context;
   private final Replica replica;
@@ -68,9 +61,10 @@ final class TailRenumberer {
   private final Runnable drainScheduler;
   private List<SkippedRange> ranges = List.of();
 
-  /** No row before this key has a revision in a tail of {@code ranges}. Null: no row at all. */
-  private byte @Nullable [] nextKey;
+  /** The worker owns it while {@code isScanning}. */
+  private TailRows tailRows = new TailRows(ranges, MAX_SELECTED_KEY_BYTES);
 
+  private boolean isComplete = true;
   private boolean isScanning;
   private long retryNanos;
 
@@ -95,28 +89,29 @@ final class TailRenumberer {
     ReplicatedState state = replica.getState();
     if (!ranges.equals(state.getSkippedRanges())) {
       ranges = state.getSkippedRanges();
-      nextKey = ranges.stream().anyMatch(SkippedRange::hasRenumberedTail) ? new byte[0] : null;
+      tailRows = new TailRows(ranges, MAX_SELECTED_KEY_BYTES);
+      isComplete = tailRows.isComplete();
     }
-    if (nextKey == null) {
+    if (isComplete) {
       return true;
     }
     long revision = state.getEngine().getRevision();
     if (!isScanning
         && revision >= ranges.getLast().afterRevision()
         && (context.getNanoTime() - retryNanos >= 0 || canProposeAfter.test(revision))) {
-      startStep(state.getEngine().openView(), nextKey, ranges);
+      startStep(state.getEngine().openView(), tailRows);
     }
     return false;
   }
 
-  private void startStep(EngineView view, byte[] firstKey, List<SkippedRange> stepRanges) {
+  private void startStep(EngineView view, TailRows stepRows) {
     isScanning = true;
     DiskTasks.handleResult(
-        DiskTasks.submitTask(worker, () -> scanRows(view, firstKey, stepRanges)),
+        DiskTasks.submitTask(worker, () -> runStep(view, stepRows)),
         context.coreLoop(),
         step -> {
           isScanning = false;
-          if (stepRanges.equals(ranges)) {
+          if (stepRows.equals(tailRows)) {
             finishStep(step);
           }
           drainScheduler.run();
@@ -129,42 +124,56 @@ final class TailRenumberer {
         });
   }
 
-  private static Step scanRows(EngineView view, byte[] firstKey, List<SkippedRange> ranges) {
-    var scan =
-        new Object() {
-          final List<StoredRow> tailRows = new ArrayList<>();
-          int rowCount;
-          int tailBytes;
-          byte @Nullable [] nextKey;
-
-          boolean visitRow(StoredRow row) {
-            if (SkippedRange.requiresRenumbering(row.modRevision(), ranges)
-                || SkippedRange.requiresRenumbering(row.createRevision(), ranges)) {
-              tailRows.add(row);
-              tailBytes += row.key().length + row.value().length;
-            }
-            if (++rowCount == MAX_ROWS_PER_STEP || tailBytes >= MAX_BYTES_PER_STEP) {
-              nextKey = Keys.getSuccessor(row.key());
-            }
-            return nextKey == null;
-          }
-        };
+  private static Step runStep(EngineView view, TailRows rows) {
     try (view) {
-      view.scanRows(new KeyRange(firstKey, null), false, MAX_ROWS_PER_STEP, scan::visitRow);
-      return new Step(view.getRevision(), view.getHistoryHash(), scan.tailRows, scan.nextKey);
+      return new Step(view.getRevision(), view.getHistoryHash(), rows.runStep(view));
     }
   }
 
   private void finishStep(Step step) {
-    if (step.tailRows().isEmpty()) {
-      nextKey = step.nextKey();
+    isComplete = tailRows.isComplete();
+    if (step.commits().isEmpty()) {
       return;
     }
     // A later step confirms that these rows were renumbered, by this leader or another.
-    nextKey = step.tailRows().getFirst().key();
     retryNanos = context.getNanoTime() + FOLLOWER_RETRY_DELAY_NANOS;
     if (canProposeAfter.test(step.revision())) {
-      proposeRows(step);
+      proposeCommits(step);
+    }
+  }
+
+  private void proposeCommits(Step step) {
+    ReplicatedState state = replica.getState();
+    BatchMetadata metadata =
+        new BatchMetadata(state.getClockMillis(), BatchMark.NONE, 0, List.of());
+    Deque<TailRows.Commit> commits = new ArrayDeque<>(step.commits());
+    long revision = step.revision();
+    long historyHash = step.historyHash();
+    for (long stepBytes = 0; !commits.isEmpty() && stepBytes < MAX_BYTES_PER_STEP; ) {
+      ChangeBatchBuilder builder = new ChangeBatchBuilder(revision, historyHash);
+      OriginSection origins = new OriginSection();
+      while (!commits.isEmpty()) {
+        boolean isDue = commits.getFirst().minRevision() <= revision + 1;
+        long commitBytes = isDue ? commits.getFirst().sizeBytes() : 0;
+        if (builder.getCommitCount() > 0
+            && builder.getSizeBytes() + commitBytes > MAX_BATCH_BYTES) {
+          break;
+        }
+        builder.beginCommit(TransactionId.NONE);
+        if (revision == step.revision()) {
+          state.listUnrecordedDeletions().forEach(builder::addEtcdDeletion);
+        }
+        if (isDue) {
+          putRows(builder, commits.removeFirst());
+        }
+        revision = builder.endCommit().getRevision();
+        origins.addCommit(AUTHOR);
+      }
+      byte[] originSection = origins.finishSection(context.environment().currentTimeMillis());
+      ChangeBatch batch = builder.build(metadata.encode(originSection));
+      historyHash = batch.getHistoryHash();
+      stepBytes += batch.getBytes().length;
+      proposer.accept(batch);
     }
   }
 
@@ -172,43 +181,22 @@ final class TailRenumberer {
    * A row keeps its lease and its version: a lower one would match an earlier write, a higher one a
    * lost one.
    */
-  private void proposeRows(Step step) {
-    ReplicatedState state = replica.getState();
-    BatchMetadata metadata =
-        new BatchMetadata(state.getClockMillis(), BatchMark.NONE, 0, List.of());
-    long revision = step.revision();
-    long historyHash = step.historyHash();
-    for (var rows = step.tailRows().iterator(); rows.hasNext(); ) {
-      ChangeBatchBuilder builder =
-          new ChangeBatchBuilder(revision, historyHash).beginCommit(TransactionId.NONE);
-      if (revision == step.revision()) {
-        state.listUnrecordedDeletions().forEach(builder::addEtcdDeletion);
+  private void putRows(ChangeBatchBuilder builder, TailRows.Commit commit) {
+    for (StoredRow row : commit.rows()) {
+      long leaseId = replica.getState().getLeases().findLeaseId(row);
+      if (leaseId != Lease.NO_ID) {
+        builder.addLeaseChange(new LeaseChange.Attach(leaseId, row.key()));
       }
-      revision++;
-      List<StoredRow> commitRows = new ArrayList<>();
-      int rowBytes = 0;
-      do {
-        StoredRow row = rows.next();
-        commitRows.add(row);
-        rowBytes += row.key().length + row.value().length + ROW_OVERHEAD_BYTES;
-        long leaseId = state.getLeases().findLeaseId(row);
-        if (leaseId != Lease.NO_ID) {
-          builder.addLeaseChange(new LeaseChange.Attach(leaseId, row.key()));
-        }
-      } while (rows.hasNext() && builder.getSizeBytes() + rowBytes < COMMIT_BYTES);
-      for (StoredRow row : commitRows) {
-        long createRevision =
-            SkippedRange.requiresRenumbering(row.createRevision(), ranges)
-                ? revision
-                : row.createRevision();
-        builder.putRow(row.key(), row.value(), createRevision, row.version());
-      }
-      OriginSection origins = new OriginSection();
-      origins.addCommit(AUTHOR);
-      byte[] originSection = origins.finishSection(context.environment().currentTimeMillis());
-      ChangeBatch batch = builder.endCommit().build(metadata.encode(originSection));
-      historyHash = batch.getHistoryHash();
-      proposer.accept(batch);
+    }
+    long revision = builder.getRevision() + 1;
+    for (StoredRow row : commit.rows()) {
+      // 0.5.0 accepted commits right after a vouch, and those have taken the new revisions.
+      long createRevision =
+          revision > commit.minRevision()
+                  && SkippedRange.isInVouchedTail(row.createRevision(), ranges)
+              ? revision
+              : SkippedRange.renumberRevision(row.createRevision(), ranges);
+      builder.putRow(row.key(), row.value(), createRevision, row.version());
     }
   }
 }

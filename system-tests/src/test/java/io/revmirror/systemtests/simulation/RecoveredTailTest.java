@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -252,6 +253,54 @@ class RecoveredTailTest extends RecoveryFixture {
     assertThat(rows).allMatch(row -> row.modRevision() > report.plan().lastRevision());
     assertThat(rows).filteredOn(row -> row.value().equals(value)).map(Row::key).isEqualTo(keys);
     assertThat(waitForResult(admin.verify(TIMEOUT))).allMatch(reply -> reply.problems().isEmpty());
+  }
+
+  /** The revisions descend in key order, and the large rows take several steps. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 12, 25})
+  void renumberingKeepsTheOrderOfRevisionsAcrossACrash(int survivingCommitCount)
+      throws IOException {
+    for (int index = 0; index < 30; index++) {
+      String key = "queue/" + (19 - index % 20);
+      String value = "x".repeat(index % 2 == 0 ? 1_000_000 : 1);
+      runTask(() -> writer.put(ROWS, key, value));
+    }
+    List<Long> oldRevisions = listRowRevisions();
+    fleet.runInterval(1);
+    nodeIds.forEach(id -> fleet.getNodeMachine(id).losePower());
+    fleet.getNodeMachine(leaderId).getDisk().delete(Path.of("/data/commit-hint"));
+    followerIds.forEach(this::wipeDisk);
+    startNodes(nodeIds);
+    CompletableFuture<RecoveryReport> recovery = startRecovery(admin, List.of());
+    waitForResult(fleet.getNode(leaderId).getRestart());
+    StoreService source = waitForResult(fleet.getNode(leaderId).getService());
+    fleet.scheduler.runUntil(
+        () ->
+            !source.getSkippedRanges().isEmpty()
+                && source.getFeed().getRevision()
+                    >= source.getSkippedRanges().getLast().beforeRevision() + survivingCommitCount,
+        TIMEOUT.toNanos());
+    long firstRevision = source.getSkippedRanges().getLast().beforeRevision();
+    fleet.getNodeMachine(leaderId).killProcess();
+    startNodes(List.of(leaderId));
+
+    long committedRevision = waitForResult(recovery).plan().committedRevision();
+
+    assertThat(oldRevisions)
+        .filteredOn(revision -> revision > committedRevision)
+        .hasSizeGreaterThan(39);
+    assertThat(listRowRevisions())
+        .isEqualTo(
+            oldRevisions.stream()
+                .map(old -> old > committedRevision ? firstRevision + old - committedRevision : old)
+                .toList());
+  }
+
+  /** Returns the create and the mod revision of each row, in key order. */
+  private List<Long> listRowRevisions() {
+    return runTask(() -> writer.readFresh(view -> view.find(ROWS.selectAll()))).value().stream()
+        .flatMap(row -> Stream.of(row.createRevision(), row.modRevision()))
+        .toList();
   }
 
   private long readModRevision() {

@@ -46,8 +46,7 @@ final class ReferenceStore {
 
   /** Gives a row of the tail of {@code recovery} a new revision, and returns the row. */
   RowState renumberRow(RowState oldRow, Event.Recovery recovery, long revision) {
-    long createRevision =
-        recovery.isInTail(oldRow.createRevision()) ? revision : oldRow.createRevision();
+    long createRevision = recovery.renumberRevision(oldRow.createRevision());
     RowState newRow =
         new RowState(oldRow.key(), oldRow.value(), createRevision, revision, oldRow.version());
     spaces.values().forEach(space -> space.replaceRow(oldRow, newRow, revision));

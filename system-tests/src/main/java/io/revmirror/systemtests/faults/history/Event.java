@@ -153,6 +153,11 @@ public sealed interface Event {
     public boolean isInTail(long revision) {
       return revision > committedRevision && revision <= lastRevision;
     }
+
+    /** The nth commit of the tail becomes the nth after the skip. */
+    public long renumberRevision(long revision) {
+      return isInTail(revision) ? skippedToRevision + revision - committedRevision : revision;
+    }
   }
 
   /** The keyspaces of a process's mirror; a full one has the empty prefix. */
