@@ -64,7 +64,7 @@ public interface Transaction extends View, RowGuards {
   /**
    * Applies the JSON Merge Patch (RFC 7396) {@code mergePatch} to the row at a raw key: its members
    * replace those of the row, objects are merged, and null removes a member. It creates an absent
-   * row.
+   * row. A patch that is not a JSON object fails the commit with {@code INVALID_VALUE}.
    */
   void patch(byte[] key, String mergePatch);
 

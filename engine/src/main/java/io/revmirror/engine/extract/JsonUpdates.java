@@ -25,7 +25,7 @@ public final class JsonUpdates {
 
   /** Returns {@code value} after the JSON Merge Patch {@code patch} of RFC 7396. */
   public static byte[] applyPatch(byte[] key, byte @Nullable [] value, byte[] patch) {
-    JsonTree changes = describeFailure("parse the patch for", "", key, () -> parseValue(patch));
+    JsonTree changes = describeFailure("parse the patch for", "", key, () -> parsePatch(patch));
     return describeFailure(
         "patch the value of",
         "",
@@ -78,6 +78,15 @@ public final class JsonUpdates {
         () ->
             findMember(parseValue(value), JsonIncrement.compilePointer(pointer))
                 .equals(parseValue(expected)));
+  }
+
+  /** By RFC 7396 any other value replaces the row, which a put does without ambiguity. */
+  private static JsonTree parsePatch(byte[] patch) {
+    if (parseValue(patch) instanceof JsonObject changes) {
+      return changes;
+    }
+    throw new InvalidValueException(
+        "a patch must be a JSON object, not a quoted object, an array of operations or a scalar, which would replace the whole row");
   }
 
   private static JsonTree mergePatch(JsonTree target, JsonTree patch) {

@@ -8,6 +8,7 @@ import io.revmirror.engine.model.Limits;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** In the tables, an empty cell is an absent row, and {@code '} stands for a double quote. */
 class JsonUpdatesTest {
@@ -26,8 +27,6 @@ class JsonUpdatesTest {
           {'x':5}                | {'x':{'p':{'q':null}}}     | {'x':{'p':{}}}
           {'x':null}             | {'y':'null'}               | {'x':null,'y':'null'}
           [1]                    | {'x':1}                    | {'x':1}
-          {'x':1}                | 'text'                     | 'text'
-          {'x':1}                | null                       | null
                                  | {'x':1,'y':null}           | {'x':1}
           { 'é\\'' : 1.50E+3, 'y' : '\\u00e9\\\\' } | {}       | {'é\\'':1.50E+3,'y':'\\u00e9\\\\'}
           """)
@@ -35,6 +34,14 @@ class JsonUpdatesTest {
     assertThat(JsonUpdates.applyPatch(KEY, toJson(value), toJson(patch)))
         .asString(UTF_8)
         .isEqualTo(expected.replace('\'', '"'));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'{\\'x\\':2}'", "[{'op':'remove','path':'/x'}]", "null", "1"})
+  void patchThatWouldReplaceTheRowIsRefused(String patch) {
+    assertThatThrownBy(() -> JsonUpdates.applyPatch(KEY, toJson("{'x':1}"), toJson(patch)))
+        .isInstanceOf(InvalidValueException.class)
+        .hasMessageContaining("must be a JSON object");
   }
 
   @ParameterizedTest
