@@ -22,6 +22,8 @@ final class FieldEncoder {
   /** Bounds the quadratic cost of parsing a decimal. */
   private static final int MAX_SECONDS_LENGTH = 64;
 
+  private static final Instant MIN_NUMERIC_EXPIRY = Instant.parse("2000-01-01T00:00:00Z");
+
   private FieldEncoder() {}
 
   /** Returns null if {@code key} has no such segment after its first {@code prefixLength} bytes. */
@@ -61,6 +63,19 @@ final class FieldEncoder {
     }
     String expected = field.type().name().toLowerCase(Locale.ROOT);
     throw StrictJson.createTypeError(field.pointer(), value.token, expected);
+  }
+
+  /**
+   * Refuses a number that would delete its row at once, and is more likely a lifetime, a serial
+   * date or a marker for "never" than a time. {@link #encodeScalar} must accept {@code value}.
+   */
+  static void requireExpiryTime(byte[] document, JsonValue value, IndexField.Json field) {
+    if (value.token == JsonToken.VALUE_NUMBER_FLOAT
+        && readInstant(document, value).isBefore(MIN_NUMERIC_EXPIRY)) {
+      throw new InvalidValueException(
+          "%s is %s, which as epoch seconds is before the year 2000; write a time such as 2030-05-06T12:00:00Z, or null for a row that never expires"
+              .formatted(field.pointer(), readNumberText(document, value.offset)));
+    }
   }
 
   /** Copies a string of ASCII characters without escapes, and decodes any other. */

@@ -28,11 +28,20 @@ record FieldPath(int fieldIndex, IndexField.Json field, JsonPointer remaining) {
 
   /** Returns whether the value at this path is an array, or the path continues in one. */
   boolean selectsElements(JsonValue root) {
+    return findValue(root).isArray() || findTraversedArray(root) != null;
+  }
+
+  /** See {@link FieldEncoder#requireExpiryTime}. The path must select no elements. */
+  void requireExpiryTime(byte[] document, JsonValue root) {
+    FieldEncoder.requireExpiryTime(document, findValue(root), field);
+  }
+
+  private JsonValue findValue(JsonValue root) {
     JsonValue value = root;
     for (JsonPointer path = remaining; !path.matches(); path = path.tail()) {
       value = value.getChild(path);
     }
-    return value.isArray() || findTraversedArray(root) != null;
+    return value;
   }
 
   /** Returns the outermost array whose every element this path continues in, or null. */

@@ -63,6 +63,18 @@ public final class IndexKeyExtractor {
    * @throws InvalidValueException if the index cannot interpret the row
    */
   public IndexKeyList extractNewKeys(ParsedRow row) {
+    IndexKeyList indexKeys = extractWrittenKeys(row);
+    if (spec.expiring() && !paths.isEmpty()) {
+      try {
+        paths.getFirst().requireExpiryTime(row.getRow().value(), row.getRoot());
+      } catch (InvalidValueException e) {
+        throw createFailure(row, e);
+      }
+    }
+    return indexKeys;
+  }
+
+  private IndexKeyList extractWrittenKeys(ParsedRow row) {
     boolean isLegacy = index.upgrade().phase() == Phase.PENDING;
     return extractKeys(row, isLegacy ? IndexRules.LEGACY : selectRules(row));
   }
@@ -72,7 +84,7 @@ public final class IndexKeyExtractor {
     IndexUpgrade upgrade = index.upgrade();
     if (upgrade.phase() == Phase.PENDING || row.getRow().modRevision() > upgrade.startRevision()) {
       try {
-        return extractNewKeys(row);
+        return extractWrittenKeys(row);
       } catch (InvalidValueException e) {
         // The key of an empty join that an earlier version accepted may be too long.
         return extractKeys(row, IndexRules.V0_4_0);

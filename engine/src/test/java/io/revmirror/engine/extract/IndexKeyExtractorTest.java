@@ -300,6 +300,20 @@ class IndexKeyExtractorTest {
         .hasMessageContaining("reserved for null");
   }
 
+  /** 0.6.0 accepted such a row, so its entry must still be found when the row is replaced. */
+  @Test
+  void storedNumberThatIsNoExpiryTimeKeepsItsEntry() {
+    IndexSpec spec = IndexSpec.of("e", "", IndexField.ofJson("/at", FieldType.INSTANT));
+    StoredRow row = new StoredRow(new byte[1], Keys.fromString("{\"at\":-1.0}"), 2, 2, 1);
+    ParsedRow parsed = new RowParser(List.of(spec)).openNewRow(row);
+    IndexKeyExtractor extractor =
+        new IndexKeyExtractor(IndexDefinition.ofReady(1, spec.asExpiring()));
+
+    assertThatThrownBy(() -> extractor.extractNewKeys(parsed)).hasMessageContaining("-1.0");
+    assertThat(extractor.extractStoredKeys(parsed))
+        .containsExactlyElementsOf(extractKeys(spec, row.key(), row.value()));
+  }
+
   private static IndexSpec createIntegerSpec(String pointers) {
     return IndexSpec.of(
         "integers",
