@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.revmirror.cli.CommandRun;
 import java.io.IOException;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -80,6 +81,51 @@ class ExpiryCommandsTest extends BackupFixture {
         .isEqualTo("CHANGED");
     revertRange(jobRevision, expiryRevision);
     assertThat(readRows()).containsEntry("g/1", NOT_DUE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void revertDeletesARowThatOnlyTheJobKeptFromExpiring(boolean isPlanSavedBeforeExpiry) {
+    commitWrites("", "g/1=" + DUE, "g/2=" + DUE);
+    long revision = commitWrites("", "g/1=" + NOT_DUE, "g/2={}");
+    waitUntilSaved();
+    String revert = "revert --from-revision=%d --to-revision=%d".formatted(revision, revision);
+    Path planFile = directory.resolve("plan");
+    if (isPlanSavedBeforeExpiry) {
+      runOnBackup(revert + " --save-plan=" + planFile).waitForJson(0);
+    }
+    runCommand(CREATE).waitForJson(0);
+    if (!isPlanSavedBeforeExpiry) {
+      runOnBackup(revert + " --save-plan=" + planFile).waitForJson(0);
+      assertThat(planFile).content().contains("g/1", "g/2").doesNotContain("2001-01-01");
+    }
+
+    JsonNode result = runOnBackup(revert + " --yes --plan=" + planFile).waitForJson(0);
+
+    assertThat(result.get("reverted_count").asInt()).isEqualTo(2);
+    assertThat(readRows()).isEmpty();
+    waitUntilSaved();
+    assertThat(runOnBackup("history g/1").waitForJson(0).get("changes")).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-1.0", "0.0", "3600.0", "47484.5", "20300101.0", "6.048E8"})
+  void numberThatIsNoEpochTimeDeletesNoRow(String number) {
+    String value = "{\"at\":" + number + "}";
+    runCommand("index create plain --prefix g/ --field /at:instant").waitForJson(0);
+    commitWrites("", "g/1=" + value);
+    assertThat(runCommand(CREATE + " --yes").waitForJson(1).get("message").asText())
+        .contains("g/1", "before the year 2000");
+    assertThat(readRows()).containsOnlyKeys("g/1");
+
+    commitWrites("", "g/1");
+    runCommand(CREATE).waitForJson(0);
+    JsonNode refusal = runCommand("put g/1", value).waitForJson(1);
+    assertThat(refusal.get("error").asText()).isEqualTo("INVALID_VALUE");
+    assertThat(refusal.get("message").asText()).contains("/at", number, "before the year 2000");
+
+    commitWrites("", "g/1={\"at\":946684800.0}");
+    waitUntilExpired("g/1");
   }
 
   @Test

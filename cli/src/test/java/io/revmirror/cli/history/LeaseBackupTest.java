@@ -2,6 +2,7 @@ package io.revmirror.cli.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import io.revmirror.cli.EtcdCalls;
 import io.revmirror.client.history.model.BackupSchedule;
@@ -17,10 +18,13 @@ import io.revmirror.etcd.api.RangeRequest;
 import io.revmirror.etcd.api.TxnRequest;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A key that lost its lease would hold its lock for good. */
 class LeaseBackupTest extends BackupFixture {
@@ -90,6 +94,51 @@ class LeaseBackupTest extends BackupFixture {
     assertThat(readLeaseIds()).containsEntry("lock", 1L);
     revokeLease(1);
     assertThat(readRows()).containsOnlyKeys("key");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void revertMakesNoLeasedRowPermanent(boolean areLeasesInSnapshot) throws IOException {
+    grantLease(1);
+    grantLease(2);
+    for (String key : List.of("deleted", "detached", "replaced")) {
+      callEtcd(kv -> kv.put(createPut("ended/" + key, 1)));
+      callEtcd(kv -> kv.put(createPut("live/" + key, 2)));
+    }
+    commitWrites("", "attached=");
+    if (areLeasesInSnapshot) {
+      backup.close();
+      backupDirectory = directory.resolve("later-backup");
+      startBackup(BackupSchedule.DEFAULT);
+      waitForSnapshot(waitUntilSaved());
+    }
+    long firstRevision =
+        commitWrites(
+            "",
+            "ended/deleted",
+            "ended/detached=",
+            "ended/replaced=x",
+            "live/deleted",
+            "live/detached=",
+            "live/replaced=x");
+    long lastRevision = callEtcd(kv -> kv.put(createPut("attached", 2))).getHeader().getRevision();
+    revokeLease(1);
+    grantLease(1);
+    waitUntilSaved();
+    String revert =
+        "revert --from-revision=%d --to-revision=%d".formatted(firstRevision, lastRevision);
+
+    JsonNode result = applyWholePlan(revert).waitForJson(0);
+
+    assertThat(result.get("skipped_keys"))
+        .map(JsonNode::asText)
+        .containsExactly("ended/deleted", "live/deleted", "live/detached", "live/replaced");
+    assertThat(result.get("skipped_causes"))
+        .map(JsonNode::asText)
+        .containsExactly("EXPIRED", "LEASED", "LEASED", "LEASED");
+    assertThat(readLeaseIds())
+        .isEqualTo(Map.of("attached", 0L, "live/detached", 0L, "live/replaced", 0L));
+    assertThat(runOnBackup(revert).waitForJson(0).get("unchanged_count").asInt()).isEqualTo(3);
   }
 
   private void grantLease(long leaseId) throws IOException {

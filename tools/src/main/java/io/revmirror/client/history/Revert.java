@@ -8,14 +8,18 @@ import io.revmirror.client.Snapshot;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.TransactionOptions;
 import io.revmirror.client.View;
+import io.revmirror.client.admin.AdminClient;
+import io.revmirror.client.admin.ClusterStatus;
 import io.revmirror.client.history.model.ChangeSelection;
 import io.revmirror.client.history.model.PendingRow;
 import io.revmirror.client.history.model.RevertResult;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.Futures;
+import io.revmirror.client.internal.admin.DefaultAdminProvider;
 import io.revmirror.client.internal.history.Catalog;
 import io.revmirror.client.internal.revert.RevertPlan;
 import io.revmirror.client.internal.revert.RevertWriter;
+import io.revmirror.client.internal.revert.StoreClock;
 import io.revmirror.client.internal.sync.ChangeStream;
 import io.revmirror.client.internal.sync.StreamListener;
 import io.revmirror.engine.batch.ChangeBatch;
@@ -27,9 +31,9 @@ import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.SystemEnvironment;
 import io.revmirror.protocol.security.TlsConfig;
 import java.io.IOException;
-import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
@@ -40,7 +44,8 @@ import org.jspecify.annotations.Nullable;
  * Undoes selected changes on a live cluster, as ordinary guarded commits. A row gets back the value
  * that it had before its last uninterrupted sequence of selected changes. A row with any later
  * change is skipped, also if that change happens while the revert runs. So is a row that a later
- * commit may have revoked.
+ * commit may have revoked. A row whose earlier value has expired, or whose earlier lease has ended,
+ * is deleted or stays absent.
  *
  * <p>The store cannot know which change grants a permission, and a revocation that finds its work
  * done writes nothing. So {@link #apply} restores only the rows that the caller has passed to
@@ -57,6 +62,7 @@ public final class Revert implements AutoCloseable {
   private final Environment environment;
   private final StoreClient client;
   private final ChangeStream stream;
+  private final StoreClock clock;
   private boolean isReviewed;
   private CompletableFuture<?> streamEnd = new CompletableFuture<>();
 
@@ -74,6 +80,7 @@ public final class Revert implements AutoCloseable {
             .expectedClusterId(catalog.clusterId())
             .tls(tlsConfig)
             .connect();
+    clock = new StoreClock(() -> queryStatus(endpoints, tlsConfig, catalog.clusterId()));
     environment = SystemEnvironment.create(tlsConfig);
     stream =
         new ChangeStream(
@@ -246,7 +253,15 @@ public final class Revert implements AutoCloseable {
       requireOpenStream();
       LockSupport.parkNanos(POLL_INTERVAL_NANOS);
     }
-    plan.skipExpiredRows(indexes.value(), Instant.ofEpochMilli(environment.currentTimeMillis()));
+    plan.applyExpiries(indexes.value(), clock);
+  }
+
+  private static ClusterStatus queryStatus(
+      List<Endpoint> endpoints, @Nullable TlsConfig tlsConfig, UUID clusterId) {
+    try (AdminClient admin =
+        new DefaultAdminProvider().createClient(endpoints, tlsConfig, clusterId)) {
+      return Futures.joinFuture(admin.getStatus());
+    }
   }
 
   private void requireOpenStream() {

@@ -22,8 +22,10 @@ public final class SkippedRow {
      * the selected changes had not hidden it.
      */
     POSSIBLY_REVOKED,
-    /** An expiring index would delete its earlier value again at once. */
-    EXPIRED
+    /** It is absent, and its earlier value is due or had a lease that has ended. */
+    EXPIRED,
+    /** Its earlier value had a lease that is not known to have ended. A revert attaches none. */
+    LEASED
   }
 
   private final byte[] rawKey;

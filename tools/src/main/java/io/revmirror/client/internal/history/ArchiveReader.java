@@ -123,6 +123,10 @@ public record ArchiveReader(Disk disk, Path directory, Catalog catalog) {
     }
   }
 
+  public static LeaseTable decodeLeases(SnapshotManifest manifest) {
+    return new LeaseTable(BackupAttachment.decode(manifest).leaseTable(), manifest.revision());
+  }
+
   /** Visits the batches after {@code baseRevision}, up to the first gap or unusable block. */
   public void forEachReadableBatch(long baseRevision, Consumer<ChangeBatch> action) {
     try {
@@ -233,9 +237,7 @@ public record ArchiveReader(Disk disk, Path directory, Catalog catalog) {
 
   private State loadSnapshot(SnapshotEntry snapshot) throws IOException {
     try (SnapshotFile file = openSnapshot(snapshot)) {
-      LeaseTable leases =
-          new LeaseTable(
-              BackupAttachment.decode(file.getManifest()).leaseTable(), snapshot.revision());
+      LeaseTable leases = decodeLeases(file.getManifest());
       return new State(
           Futures.joinFuture(
               file.loadEngine(ForkJoinPool.commonPool(), ForkJoinPool.getCommonPoolParallelism())),

@@ -15,6 +15,7 @@ import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.history.ArchiveReader;
 import io.revmirror.client.internal.history.ArchiveWriter;
 import io.revmirror.client.internal.history.ChangeFilter;
+import io.revmirror.client.internal.revert.WatchedLeases.WatchedLease;
 import io.revmirror.client.internal.transaction.WriteValidation;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeCursor;
@@ -31,7 +32,6 @@ import io.revmirror.engine.snapshot.SnapshotManifest;
 import io.revmirror.protocol.ErrorCode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
@@ -64,6 +64,7 @@ public final class RevertPlan {
   private final Map<ByteBuffer, RevertedRow> rowsByKey = new HashMap<>();
   private final NavigableMap<byte[], RevertedRow> sortedRows = new TreeMap<>(Keys.ORDER);
   private final RevocationDetector detector = new RevocationDetector(rowsByKey.values());
+  private final WatchedLeases leases = new WatchedLeases(rowsByKey);
   private final Set<CommitAuthor> deletingAuthors = new HashSet<>();
   private final ChangeFilter filter;
   private final long lastSelectedRevision;
@@ -105,6 +106,7 @@ public final class RevertPlan {
               deletionFlagsByKey.forEach(flags -> flags.forEach(candidate::addKey));
               SnapshotManifest manifest = archive.forEachRow(snapshot, candidate::loadSnapshotRow);
               manifest.catalog().definitions().forEach(candidate.detector::putIndex);
+              candidate.leases.loadSnapshot(ArchiveReader.decodeLeases(manifest));
               candidate.revision = manifest.revision();
               candidate.historyHash = OptionalLong.of(manifest.historyHash());
               return candidate;
@@ -159,10 +161,11 @@ public final class RevertPlan {
                     ByteBuffer.wrap(
                         cursor.getBuffer(), cursor.getKeyOffset(), cursor.getKeyLength()))
                 : null;
+        WatchedLease lease = row == null ? null : leases.removeAttachment(row);
         if (row != null && cursor.getOrigin().filter(CommitOrigin::isRenumbering).isPresent()) {
           row.modRevision = cursor.getRevision();
         } else if (row != null && filter.matchesChange(cursor)) {
-          row.applySelectedChange(cursor.getRevision(), cursor.copyValue());
+          row.applySelectedChange(cursor.getRevision(), cursor.copyValue(), lease);
           detector.watchRow(row);
           if (row.currentValue == null) {
             cursor
@@ -174,7 +177,9 @@ public final class RevertPlan {
                                 .withReason(origin.reason())));
           }
         } else if (row != null) {
-          row.applyOtherChange(cursor.copyValue(), mayBeRevert, description);
+          row.applyOtherChange(cursor.copyValue(), lease, mayBeRevert, description);
+        } else if (cursor.getType() == ChangeType.LEASE_CHANGE) {
+          leases.applyChange(cursor.copyLeaseChange());
         } else if (cursor.getType() == ChangeType.ETCD_DELETION) {
           applyEtcdDeletion(cursor);
         } else if (cursor.isAbsentDeletion()) {
@@ -214,21 +219,21 @@ public final class RevertPlan {
     historyHash = OptionalLong.empty();
   }
 
-  /** Skips the rows whose earlier values are due at {@code now}, which would grant for a moment. */
-  public synchronized void skipExpiredRows(List<IndexDefinition> indexes, Instant now) {
+  /** Makes the target of each row whose earlier value the store would have deleted absent. */
+  public synchronized void applyExpiries(List<IndexDefinition> indexes, StoreClock clock) {
     for (IndexDefinition index : indexes) {
       if (index.spec().expiring() && index.state() != IndexState.FAILED) {
         ExpiryRule rule = new ExpiryRule(index.spec());
         for (RevertedRow row : rowsByKey.values()) {
           if (row.needsWrite() && row.targetValue != null) {
             rule.findTime(row.key, row.targetValue)
-                .filter(time -> !time.isAfter(now))
-                .ifPresent(
-                    time -> row.skipRow(SkippedRow.Cause.EXPIRED, "its value expired at " + time));
+                .filter(time -> !time.isAfter(clock.getTime()))
+                .ifPresent(time -> row.endEarlierValue("its value expired at " + time));
           }
         }
       }
     }
+    rowsByKey.values().forEach(RevertedRow::checkTargetLease);
   }
 
   /** Counts the rows that still need a write as reverted. */
@@ -275,7 +280,7 @@ public final class RevertPlan {
       RevertedRow row = rowsByKey.get(ByteBuffer.wrap(reviewed.rawKey()));
       if (row == null
           || row.revision != reviewed.revision()
-          || !Arrays.equals(row.targetValue, reviewed.restoredValue().orElse(null))) {
+          || !row.hasRestoredValue(reviewed.restoredValue().orElse(null))) {
         throw new IllegalArgumentException(
             "the reviewed row %s of revision %d was edited, or is from another selection"
                 .formatted(Keys.toDisplayString(reviewed.rawKey()), reviewed.revision()));
@@ -410,11 +415,15 @@ public final class RevertPlan {
           SkippedRow.Cause.UNVERIFIABLE,
           "the history since its deletion at revision " + row.revision + " has a gap");
     } else if (stored == null) {
-      row.applyOtherChange(null, () -> true, () -> "deleted after revision " + row.revision);
+      row.applyOtherChange(
+          null,
+          null,
+          () -> row.targetValue == null,
+          () -> "deleted after revision " + row.revision);
     } else if (stored.modRevision() != row.modRevision
         || !Arrays.equals(stored.value(), row.currentValue)) {
       row.applyOtherChange(
-          stored.value(), () -> true, () -> "changed at revision " + stored.modRevision());
+          stored.value(), null, () -> true, () -> "changed at revision " + stored.modRevision());
     }
   }
 }
