@@ -58,6 +58,18 @@ public final class IndexKeyList extends AbstractList<byte[]> implements RandomAc
     return Math.max(0, Math.max(growthBytes, reductionBytes));
   }
 
+  /** Returns an upper bound of {@link #countBytes}. Builds no key. */
+  public long getMaxBytes(int overheadBytes) {
+    return maxSize.getTotalBytes(overheadBytes);
+  }
+
+  /** Returns the bytes of the members, with {@code overheadBytes} for each. */
+  public long countBytes(int rowKeyLength, int overheadBytes) {
+    return products.size() <= 1
+        ? getMaxBytes(overheadBytes)
+        : KeyProduct.sumMemberBytes(this, rowKeyLength + overheadBytes);
+  }
+
   @Override
   public byte[] get(int index) {
     return getKeys().get(index);

@@ -20,5 +20,14 @@ public final class Limits {
   /** The highest commit limit that a store can be configured with. */
   public static final int MAX_COMMIT_BYTES = 8 << 20;
 
+  /** The entries of one row in all indexes together, as a commit that removes them counts them. */
+  public static final int MAX_ROW_ENTRY_BYTES = MAX_COMMIT_BYTES;
+
+  /**
+   * A commit whose excess over the configured limit is the deletion of one row. With the batch
+   * around it, it fits a frame of every supported release.
+   */
+  public static final int MAX_DELETION_COMMIT_BYTES = 3 * MAX_COMMIT_BYTES;
+
   private Limits() {}
 }

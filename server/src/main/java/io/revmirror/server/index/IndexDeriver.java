@@ -13,6 +13,7 @@ import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.IndexState;
 import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.model.Limits;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.server.schema.RowSchemas;
 import java.util.ArrayList;
@@ -39,6 +40,9 @@ import org.jspecify.annotations.Nullable;
  * the definition and the old row alone.
  */
 public final class IndexDeriver {
+  /** Counted for each change on top of its key and value: its type, lengths and row counters. */
+  public static final int CHANGE_OVERHEAD_BYTES = 8;
+
   /** The indexes that cover every key with {@code keyPrefix}. */
   private record IndexGroup(
       byte[] keyPrefix,
@@ -137,7 +141,7 @@ public final class IndexDeriver {
    * @param sizeCheck receives the old and new keys of each index before they are built, and may
    *     throw
    * @throws InvalidValueException if an index cannot interpret {@code newRow}, even if its backfill
-   *     has yet to reach the key
+   *     has yet to reach the key, or if its entries grow beyond {@link Limits#MAX_ROW_ENTRY_BYTES}
    */
   public void deriveChanges(
       byte[] key,
@@ -153,6 +157,7 @@ public final class IndexDeriver {
     }
     ParsedRow oldParsed = oldRow == null ? null : group.parser().openIndexedRow(oldRow, listener);
     ParsedRow newParsed = newRow == null ? null : group.parser().openNewRow(newRow, listener);
+    long maxEntryBytes = 0;
     for (IndexKeyExtractor extractor : group.extractors()) {
       IndexDefinition index = extractor.getIndex();
       IndexKeyList newKeys =
@@ -161,6 +166,7 @@ public final class IndexDeriver {
         IndexKeyList oldKeys =
             oldParsed == null ? IndexKeyList.createEmpty() : extractor.extractStoredKeys(oldParsed);
         sizeCheck.accept(oldKeys, newKeys);
+        maxEntryBytes += newKeys.getMaxBytes(CHANGE_OVERHEAD_BYTES);
         emitDifference(index, oldKeys, newKeys, key, -1, sink);
         for (byte[] indexKey : newKeys) {
           if (Collections.binarySearch(oldKeys, indexKey, Keys.ORDER) < 0) {
@@ -170,6 +176,46 @@ public final class IndexDeriver {
           }
         }
       }
+    }
+    if (maxEntryBytes > Limits.MAX_ROW_ENTRY_BYTES && newRow != null) {
+      long entryBytes = countEntryBytes(newRow);
+      // A row that an earlier release let exceed the limit can still be updated.
+      if (oldRow == null || entryBytes > countEntryBytes(oldRow)) {
+        requireEntryBytes(key, entryBytes);
+      }
+    }
+  }
+
+  /** Returns the bytes of the entries of {@code row} in each index that has indexed it. */
+  public Map<IndexDefinition, Long> countEntryBytesByIndex(StoredRow row) {
+    Map<IndexDefinition, Long> bytesByIndex = new LinkedHashMap<>();
+    IndexGroup group = findGroup(row.key());
+    if (group != null) {
+      ParsedRow parsed = group.parser().openIndexedRow(row);
+      for (IndexKeyExtractor extractor : group.extractors()) {
+        if (extractor.getIndex().hasIndexed(row.key())) {
+          bytesByIndex.put(
+              extractor.getIndex(),
+              extractor
+                  .extractStoredKeys(parsed)
+                  .countBytes(row.key().length, CHANGE_OVERHEAD_BYTES));
+        }
+      }
+    }
+    return bytesByIndex;
+  }
+
+  /** Returns the sum of {@link #countEntryBytesByIndex}. */
+  public long countEntryBytes(StoredRow row) {
+    return countEntryBytesByIndex(row).values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** Throws an {@link InvalidValueException} if no row may have {@code entryBytes} of entries. */
+  public static void requireEntryBytes(byte[] key, long entryBytes) {
+    if (entryBytes > Limits.MAX_ROW_ENTRY_BYTES) {
+      throw new InvalidValueException(
+          "the entries of key %s in all indexes have %d bytes, limit %d"
+              .formatted(Keys.toDisplayString(key), entryBytes, Limits.MAX_ROW_ENTRY_BYTES));
     }
   }
 

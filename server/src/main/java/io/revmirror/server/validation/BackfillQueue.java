@@ -37,7 +37,9 @@ final class BackfillQueue {
       if (stored != null && !lateRecheckIds.contains(stored.id())) {
         recheckIds.remove(stored.id());
       }
-      return;
+      if (commit.rowChanges().isEmpty()) {
+        return;
+      }
     }
     for (IndexDefinition index : unfinishedIndexes) {
       for (IndexViolation violation : index.upgrade().violations()) {

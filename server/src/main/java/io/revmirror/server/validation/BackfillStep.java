@@ -7,8 +7,10 @@ import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.IndexUpgrade;
 import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.model.Limits;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.server.index.IndexDeriver;
 import io.revmirror.server.index.IndexEntryChange;
 import java.util.List;
 
@@ -19,6 +21,14 @@ import java.util.List;
  */
 public final class BackfillStep {
   public static final int MAX_ROW_COUNT = 384;
+
+  /**
+   * Smaller additions to a row are not compared with {@link Limits#MAX_ROW_ENTRY_BYTES}, which
+   * would evaluate every index for every row. Those of all indexes at most double that limit, so
+   * the row still fits {@link Limits#MAX_DELETION_COMMIT_BYTES}.
+   */
+  private static final int MAX_UNCHECKED_ENTRY_BYTES =
+      Limits.MAX_ROW_ENTRY_BYTES / Limits.MAX_INDEX_COUNT;
 
   private final PendingState pending;
   private final IndexDefinition index;
@@ -86,6 +96,10 @@ public final class BackfillStep {
                   index.spec().name(),
                   entryBytes,
                   maxCommitBytes));
+    }
+    if (entryBytes > MAX_UNCHECKED_ENTRY_BYTES) {
+      IndexDeriver.requireEntryBytes(
+          row.key(), entryBytes + pending.getDeriver().countEntryBytes(row));
     }
     return true;
   }

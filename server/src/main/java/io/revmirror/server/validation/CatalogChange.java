@@ -10,7 +10,13 @@ import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.Limits;
 import io.revmirror.engine.model.PrefixCatalog;
 import io.revmirror.engine.model.PrefixEntry;
+import io.revmirror.engine.model.StoredRow;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.server.index.IndexDeriver;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,15 +25,17 @@ import org.jspecify.annotations.Nullable;
  * @param dropped an index to remove with its entries
  * @param stored an index to create, or the new state of an existing one
  * @param prefixEntry a change of the prefix catalog, in a commit that changes no index
+ * @param rebuilds changes that each replace an index with a new build, see {@link #ofOversizedRow}
  */
 public record CatalogChange(
     @Nullable IndexDefinition dropped,
     @Nullable IndexDefinition stored,
-    @Nullable PrefixEntry prefixEntry) {
+    @Nullable PrefixEntry prefixEntry,
+    List<CatalogChange> rebuilds) {
   static final CatalogChange NONE = new CatalogChange(null, null);
 
   public CatalogChange(@Nullable IndexDefinition dropped, @Nullable IndexDefinition stored) {
-    this(dropped, stored, null);
+    this(dropped, stored, null, List.of());
   }
 
   /** Puts {@code entry} into the prefix catalog. An entry that changes nothing is a no-op. */
@@ -39,7 +47,7 @@ public record CatalogChange(
           "all schemas and keyspaces would have %d bytes, limit %d"
               .formatted(updated.countBytes(), PrefixCatalog.MAX_BYTES));
     }
-    return updated.equals(prefixes) ? NONE : new CatalogChange(null, null, entry);
+    return updated.equals(prefixes) ? NONE : new CatalogChange(null, null, entry, List.of());
   }
 
   /** Starts a build. It replaces a failed index of that name; an identical index is a no-op. */
@@ -73,8 +81,33 @@ public record CatalogChange(
     return new CatalogChange(existing, null);
   }
 
+  /**
+   * Rebuilds the indexes with the most entries of {@code row}, until one commit can remove the
+   * rest. Only releases up to 0.6.0 stored such a row. The commit that deletes it drops those
+   * indexes, so no revision has an index that disagrees with the rows. Unique indexes stay, because
+   * they would admit duplicates during a build.
+   */
+  static CatalogChange ofOversizedRow(IndexDeriver deriver, StoredRow row) {
+    Map<IndexDefinition, Long> bytesByIndex = deriver.countEntryBytesByIndex(row);
+    long entryBytes = bytesByIndex.values().stream().mapToLong(Long::longValue).sum();
+    List<Map.Entry<IndexDefinition, Long>> candidates = new ArrayList<>(bytesByIndex.entrySet());
+    candidates.sort(Map.Entry.comparingByValue(Comparator.reverseOrder()));
+    List<CatalogChange> rebuilds = new ArrayList<>();
+    for (Map.Entry<IndexDefinition, Long> candidate : candidates) {
+      IndexSpec spec = candidate.getKey().spec();
+      if (entryBytes > Limits.MAX_DELETION_COMMIT_BYTES && !spec.unique()) {
+        int newId = deriver.getCatalog().nextIndexId() + rebuilds.size();
+        rebuilds.add(
+            new CatalogChange(
+                candidate.getKey(), IndexDefinition.ofBuilding(newId, spec, spec.keyPrefix())));
+        entryBytes -= candidate.getValue();
+      }
+    }
+    return new CatalogChange(null, null, null, List.copyOf(rebuilds));
+  }
+
   boolean isEmpty() {
-    return dropped == null && stored == null && prefixEntry == null;
+    return dropped == null && stored == null && prefixEntry == null && rebuilds.isEmpty();
   }
 
   /** Returns whether this at most advances the backfill of an index of {@code catalog}. */
@@ -93,10 +126,16 @@ public record CatalogChange(
       return catalog.withPrefixEntry(prefixEntry);
     }
     IndexCatalog remaining = dropped != null ? catalog.withoutIndex(dropped.id()) : catalog;
+    for (CatalogChange rebuild : rebuilds) {
+      remaining = rebuild.applyTo(remaining);
+    }
     return stored != null ? remaining.withIndex(stored) : remaining;
   }
 
   void writeTo(ChangeBatchBuilder builder) {
+    for (CatalogChange rebuild : rebuilds) {
+      rebuild.writeTo(builder);
+    }
     if (prefixEntry != null) {
       builder.putPrefixEntry(prefixEntry);
     }

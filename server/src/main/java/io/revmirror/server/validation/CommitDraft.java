@@ -45,6 +45,7 @@ public final class CommitDraft implements RowReader {
   private final List<KeyRange> etcdDeletedRanges = new ArrayList<>(0);
   private CatalogChange catalogChange = CatalogChange.NONE;
   private @Nullable LeaseDraft leases;
+  private boolean hasDeletedKey;
 
   CommitDraft(RowReader base, IndexDeriver deriver, int maxCommitBytes, CostMeter meter) {
     this.meter = meter;
@@ -132,12 +133,12 @@ public final class CommitDraft implements RowReader {
   /** Deletes the row with {@code key}. The delete of an absent key is a write too. */
   public void deleteRow(byte[] key) {
     checkKey(key);
-    chargeChange(key.length);
+    chargeDeletedKey(key);
     replaceRow(key, getRow(key), null);
   }
 
   void deleteAbsentKeys(KeyRange range) {
-    chargeChange(RequestSizes.getRangeBytes(range));
+    chargeDeletion(RequestSizes.getRangeBytes(range), rangeDeletions.isEmpty());
     rangeDeletions.add(new RowChange(Write.DeleteAbsentKeys.getConflictKey(), null, 0, range));
   }
 
@@ -155,7 +156,7 @@ public final class CommitDraft implements RowReader {
 
   /** Deletes {@code row}, which this draft has returned and not changed since. */
   public void deleteScannedRow(StoredRow row) {
-    chargeChange(row.key().length);
+    chargeDeletedKey(row.key());
     replaceRow(row.key(), row, null);
   }
 
@@ -203,10 +204,26 @@ public final class CommitDraft implements RowReader {
 
   /** Derives the index changes of all writes. The caller checks unique indexes. */
   public ChangeSet buildChangeSet() {
-    // Later indexes and updates can give a row more entries than the commit limit admits at once.
-    if (replacedRows.size() == 1 && rows.getRow(replacedRows.getFirst().key()) == null) {
-      budget.raiseLimitToMaximum();
+    try {
+      return deriveChangeSet(deriver);
+    } catch (CommitException e) {
+      StoredRow deleted = findOnlyDeletedRow();
+      if (deleted == null || e.getCode() != ErrorCode.COMMIT_TOO_LARGE) {
+        throw e;
+      }
+      budget.cancelDeletion();
+      catalogChange = CatalogChange.ofOversizedRow(deriver, deleted);
+      return deriveChangeSet(deriver.withCatalog(catalogChange.applyTo(getCatalog())));
     }
+  }
+
+  private @Nullable StoredRow findOnlyDeletedRow() {
+    return replacedRows.size() == 1 && rows.getRow(replacedRows.getFirst().key()) == null
+        ? replacedRows.getFirst().row()
+        : null;
+  }
+
+  private ChangeSet deriveChangeSet(IndexDeriver indexes) {
     List<RowChange> rowChanges = new ArrayList<>(replacedRows.size());
     List<IndexEntryChange> entryChanges = new ArrayList<>();
     Consumer<IndexEntryChange> sink =
@@ -219,8 +236,12 @@ public final class CommitDraft implements RowReader {
     for (RowChange replaced : replacedRows) {
       StoredRow newRow = rows.getRow(replaced.key());
       rowChanges.add(replaced.replaceRow(newRow));
-      if (newRow != null || replaced.row() != null) {
-        deriveEntryChanges(replaced, newRow, sink, updateSink);
+      if (newRow != null) {
+        deriveEntryChanges(indexes, replaced, newRow, sink, updateSink);
+      } else if (replaced.row() != null) {
+        budget.beginDeletion();
+        deriveEntryChanges(indexes, replaced, null, sink, updateSink);
+        budget.endDeletion();
       }
     }
     rowChanges.addAll(rangeDeletions);
@@ -234,18 +255,19 @@ public final class CommitDraft implements RowReader {
   }
 
   private void deriveEntryChanges(
+      IndexDeriver indexes,
       RowChange replaced,
       @Nullable StoredRow newRow,
       Consumer<IndexEntryChange> sink,
       Consumer<IndexEntryChange> updateSink) {
     if (newRow != null) {
-      SchemaRules.requireValidRow(deriver.getSchemas(), newRow.key(), newRow.value(), meter);
+      SchemaRules.requireValidRow(indexes.getSchemas(), newRow.key(), newRow.value(), meter);
     }
     meter.chargeParsing(
         getValueBytes(replaced.row()) + getValueBytes(newRow),
-        deriver.countIndexes(replaced.key()));
+        indexes.countIndexes(replaced.key()));
     try {
-      deriver.deriveChanges(
+      indexes.deriveChanges(
           replaced.key(),
           replaced.row(),
           newRow,
@@ -261,6 +283,19 @@ public final class CommitDraft implements RowReader {
   void chargeChange(int payloadBytes) {
     meter.chargeChange(payloadBytes);
     budget.chargeChange(payloadBytes);
+  }
+
+  private void chargeDeletedKey(byte[] key) {
+    chargeDeletion(key.length, !hasDeletedKey);
+    hasDeletedKey = true;
+  }
+
+  /** See {@link CommitBudget} for why the first of its kind is exempt from the limit. */
+  private void chargeDeletion(int payloadBytes, boolean isFirst) {
+    meter.chargeChange(payloadBytes);
+    if (!isFirst) {
+      budget.chargeChange(payloadBytes);
+    }
   }
 
   private static long getValueBytes(@Nullable StoredRow row) {

@@ -286,6 +286,10 @@ public final class PendingState {
     return requireNonNull(view, "the pending state was read outside readState");
   }
 
+  IndexDeriver getDeriver() {
+    return deriver;
+  }
+
   RowReader getRows() {
     return rows;
   }
