@@ -114,7 +114,7 @@ public final class CommitPipeline {
             scheduler,
             leases,
             config.maxCommitBytes(),
-            environment.nanoTime());
+            environment::nanoTime);
     this.schemaChecker =
         new SchemaChecker(
             state.getEngine(), coreLoop, worker, environment::nanoTime, this::proposePrefixEntry);
@@ -281,7 +281,7 @@ public final class CommitPipeline {
    */
   public void expireRows(Supplier<OptionalLong> clock) {
     if (!scheduler.isClosed()) {
-      expirer.startSweeps(clock, environment.nanoTime());
+      expirer.startSweeps(clock);
     }
   }
 

@@ -34,9 +34,6 @@ import org.jspecify.annotations.Nullable;
  * deadline in the step that accepts it, so an earlier renewal always wins.
  */
 public final class LeaseManager {
-  /** A lease with more keys, or whose keys do not fit a commit, ends in several commits. */
-  private static final int MAX_STEP_KEY_COUNT = 4096;
-
   private static final int MAX_RUNNING_EXPIRY_COUNT = 256;
 
   /** {@link CommitPipeline#submitProcedure}. */
@@ -113,7 +110,7 @@ public final class LeaseManager {
           .thenCompose(_ -> CompletableFuture.failedFuture(LeaseDraft.createNotFound()));
     }
     LeaseDraft.requireAccess(lease, caller.scopeId());
-    return runRevocation(caller, lease, MAX_STEP_KEY_COUNT);
+    return runRevocation(caller, lease);
   }
 
   /** Restarts the time to live of an active lease. The result has no lease for any other. */
@@ -165,7 +162,7 @@ public final class LeaseManager {
     LeaseCaller caller =
         new LeaseCaller(clientId, Lease.UNRESTRICTED_SCOPE_ID, author, renewalCheck);
     var _ =
-        runRevocation(caller, timer.lease(), MAX_STEP_KEY_COUNT)
+        runRevocation(caller, timer.lease())
             .whenComplete(
                 (_, error) -> {
                   runningExpiryCount--;
@@ -177,40 +174,18 @@ public final class LeaseManager {
                 });
   }
 
-  private CompletableFuture<Long> runRevocation(LeaseCaller caller, Lease lease, int maxKeyCount) {
-    CompletableFuture<ProcedureResult<Boolean>> step =
-        submitChange(
-            caller,
-            leases ->
-                !isSameGrant(lease, leases.findLease(lease.id()))
-                    || leases.tryRevokeLease(lease, maxKeyCount));
-    return step.handle((_, _) -> step.isCompletedExceptionally())
-        .thenCompose(
-            hasFailed -> {
-              if (hasFailed) {
-                return retryRevocation(caller, lease, maxKeyCount, step.exceptionNow());
+  private CompletableFuture<Long> runRevocation(LeaseCaller caller, Lease lease) {
+    return new LeaseRevocation(lease, change -> submitChange(caller, change))
+        .startRevocation()
+        .whenComplete(
+            (_, error) -> {
+              Lease applied = state.getLeases().findLease(lease.id());
+              if (error == null) {
+                stopTimer(lease);
+              } else if (applied != null && applied.isEnding()) {
+                startTimer(applied); // An expiry completes what its caller has abandoned.
               }
-              if (!step.resultNow().value()) {
-                return runRevocation(caller, lease, maxKeyCount);
-              }
-              stopTimer(lease);
-              return CompletableFuture.completedFuture(step.resultNow().revision());
             });
-  }
-
-  /** Large rows, and rows with many index entries, allow only smaller commits. */
-  private CompletableFuture<Long> retryRevocation(
-      LeaseCaller caller, Lease lease, int maxKeyCount, Throwable error) {
-    if (error instanceof CommitException refusal
-        && refusal.getCode() == ErrorCode.COMMIT_TOO_LARGE
-        && maxKeyCount > 1) {
-      return runRevocation(caller, lease, maxKeyCount / 2);
-    }
-    Lease applied = state.getLeases().findLease(lease.id());
-    if (applied != null && applied.isEnding()) {
-      startTimer(applied); // An expiry completes what its caller has abandoned.
-    }
-    return CompletableFuture.failedFuture(error);
   }
 
   private CompletableFuture<ProcedureResult<Boolean>> submitChange(
@@ -250,14 +225,10 @@ public final class LeaseManager {
 
   private void stopTimer(Lease lease) {
     Timer timer = timersByLeaseId.get(lease.id());
-    if (timer != null && isSameGrant(lease, timer.lease())) {
+    if (timer != null && LeaseRevocation.isSameGrant(lease, timer.lease())) {
       timersByLeaseId.remove(lease.id());
       waitingTimers.remove(timer);
     }
-  }
-
-  private static boolean isSameGrant(Lease lease, @Nullable Lease other) {
-    return other != null && other.nonce() == lease.nonce();
   }
 
   private boolean isDue(Timer timer) {

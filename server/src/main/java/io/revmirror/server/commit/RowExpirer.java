@@ -1,5 +1,6 @@
 package io.revmirror.server.commit;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.revmirror.engine.Engine;
@@ -8,6 +9,7 @@ import io.revmirror.engine.ViewExpiredException;
 import io.revmirror.engine.batch.CommitAuthor;
 import io.revmirror.engine.extract.ExpiryRule;
 import io.revmirror.engine.model.CommitOrigin;
+import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.protocol.Failure;
@@ -19,11 +21,14 @@ import io.revmirror.server.validation.CommitException;
 import io.revmirror.server.validation.ExpiryStep;
 import io.revmirror.server.validation.PendingState;
 import java.time.Instant;
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes the due rows of expiring indexes and of leases, for one leader. Confined to the core
@@ -35,6 +40,7 @@ import java.util.function.Supplier;
  */
 final class RowExpirer {
   private static final long CLIENT_ID = Long.MIN_VALUE + 2;
+  private static final long RETRY_CLIENT_ID = Long.MIN_VALUE + 3;
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
   private static final int MAX_STEP_ROW_COUNT = 512;
 
@@ -49,7 +55,8 @@ final class RowExpirer {
   private final OperationScheduler scheduler;
   private final LeaseManager leases;
   private final int maxCommitBytes;
-  private final Set<Integer> sweptIndexIds = new HashSet<>();
+  private final LongSupplier nanoClock;
+  private final Map<Integer, ExpiringIndex> indexesById = new HashMap<>();
   private long nextPollNanos;
 
   RowExpirer(
@@ -58,61 +65,152 @@ final class RowExpirer {
       OperationScheduler scheduler,
       LeaseManager leases,
       int maxCommitBytes,
-      long nowNanos) {
+      LongSupplier nanoClock) {
     this.engine = engine;
     this.pending = pending;
     this.scheduler = scheduler;
     this.leases = leases;
     this.maxCommitBytes = maxCommitBytes;
-    nextPollNanos = nowNanos;
+    this.nanoClock = nanoClock;
+    nextPollNanos = nanoClock.getAsLong();
   }
 
   /** Starts a sweep for each index that has rows that are due at the time of {@code clock}. */
-  void startSweeps(Supplier<OptionalLong> clock, long nowNanos) {
+  void startSweeps(Supplier<OptionalLong> clock) {
+    long nowNanos = nanoClock.getAsLong();
     if (nowNanos - nextPollNanos < 0 || pending.getWriteRestriction().checkLogSpace() != null) {
       return;
     }
     nextPollNanos = nowNanos + POLL_INTERVAL_NANOS;
     leases.startExpiries(CLIENT_ID);
-    for (IndexDefinition index : pending.getCatalog().definitions()) {
-      if (index.spec().expiring() && index.isReady() && !sweptIndexIds.contains(index.id())) {
-        clock.get().ifPresent(timeMillis -> startSweep(index, timeMillis));
+    IndexCatalog catalog = pending.getCatalog();
+    indexesById.keySet().removeIf(indexId -> catalog.findById(indexId) == null);
+    for (IndexDefinition definition : catalog.definitions()) {
+      if (definition.spec().expiring() && definition.isReady()) {
+        ExpiringIndex index =
+            indexesById.computeIfAbsent(definition.id(), _ -> new ExpiringIndex(definition));
+        clock.get().ifPresent(index::startDeletions);
       }
     }
   }
 
-  private void startSweep(IndexDefinition index, long timeMillis) {
-    KeyRange duePositions =
-        ExpiryRule.selectDuePositions(
-            Instant.ofEpochMilli(Math.clamp(timeMillis, 0, MAX_TIME_MILLIS)));
-    long dueCount;
-    try (EngineView view = engine.openView()) {
-      dueCount = view.countIndex(index.id(), duePositions);
-    } catch (ViewExpiredException _) {
-      return; // The next poll has a newer view.
+  /** The running deletions of one index: at most one sweep and one retry. */
+  private final class ExpiringIndex {
+    final IndexDefinition definition;
+    final CommitAuthor author;
+    final RejectedRows rejectedRows = new RejectedRows();
+    boolean isSweeping;
+    boolean isRetrying;
+
+    ExpiringIndex(IndexDefinition definition) {
+      this.definition = definition;
+      author = CommitAuthor.STORE.withReason(CommitOrigin.describeExpiry(definition.spec().name()));
     }
-    if (dueCount > 0) {
-      sweptIndexIds.add(index.id());
-      scheduler.enqueue(CLIENT_ID, new Sweep(index, duePositions, dueCount));
+
+    void startDeletions(long timeMillis) {
+      Instant dueTime = Instant.ofEpochMilli(Math.clamp(timeMillis, 0, MAX_TIME_MILLIS));
+      if (!isSweeping) {
+        startSweep(dueTime);
+      }
+      if (!isRetrying) {
+        startRetry(dueTime);
+      }
+    }
+
+    void startSweep(Instant dueTime) {
+      KeyRange duePositions = ExpiryRule.selectDuePositions(dueTime);
+      long dueCount = 0;
+      try (EngineView view = engine.openView()) {
+        for (KeyRange part : rejectedRows.splitRange(duePositions)) {
+          dueCount += view.countIndex(definition.id(), part);
+        }
+      } catch (ViewExpiredException _) {
+        return; // The next poll has a newer view.
+      }
+      if (dueCount > 0) {
+        isSweeping = true;
+        new Sweep(this, dueTime, duePositions, dueCount).enqueueStep();
+      }
+    }
+
+    void startRetry(Instant dueTime) {
+      byte[] position = rejectedRows.selectRetry(nanoClock.getAsLong());
+      if (position != null) {
+        isRetrying = true;
+        new Retry(this, dueTime, position).enqueueStep();
+      }
+    }
+  }
+
+  /** Commits one {@link ExpiryStep} each time that it is queued. */
+  private abstract class Deletion implements WriteOperation {
+    final ExpiringIndex index;
+    final Instant dueTime;
+    private final long estimatedNanos;
+    private @Nullable ExpiryStep step;
+    private long evaluationStartNanos;
+
+    Deletion(ExpiringIndex index, Instant dueTime, long rowCount) {
+      this.index = index;
+      this.dueTime = dueTime;
+      estimatedNanos = ROW_NANOS * Math.min(rowCount, MAX_STEP_ROW_COUNT);
+    }
+
+    abstract ExpiryStep createStep();
+
+    abstract void onStepAccepted(ExpiryStep accepted);
+
+    abstract void onStepRejected(ExpiryStep rejected);
+
+    final void enqueueStep() {
+      scheduler.enqueue(getClientId(), this);
+    }
+
+    /** Returns false if {@link RejectedRows} is full. */
+    final boolean tryAddRejectedRow(byte[] position) {
+      long nowNanos = nanoClock.getAsLong();
+      return index.rejectedRows.tryAddRow(position, nowNanos - evaluationStartNanos, nowNanos);
+    }
+
+    @Override
+    public final long getEstimatedNanos() {
+      return estimatedNanos;
+    }
+
+    @Override
+    public final CommitAuthor getAuthor() {
+      return index.author;
+    }
+
+    @Override
+    public final Function<PendingState, ChangeSet> beginEvaluation(boolean isOnWorker) {
+      evaluationStartNanos = nanoClock.getAsLong();
+      ExpiryStep evaluated = createStep();
+      step = evaluated;
+      return state -> evaluated.evaluateStep(state, maxCommitBytes);
+    }
+
+    @Override
+    public final void onDecided(Decision decision) {
+      switch (decision) {
+        case Decision.Accepted _ -> onStepAccepted(requireNonNull(step));
+        case Decision.Postponed _ -> {}
+        case Decision.Rejected(CommitException _) -> onStepRejected(requireNonNull(step));
+        case Decision.Rejected(RuntimeException cause) -> throw cause;
+        case Decision.Refused _, Decision.Answered _ ->
+            throw new IllegalStateException("an expiry step cannot end with " + decision);
+      }
     }
   }
 
   /** It is queued again after each step. A row that it skips is left to the next sweep. */
-  private final class Sweep implements WriteOperation {
-    private final IndexDefinition index;
-    private final CommitAuthor author;
-    private final long estimatedNanos;
+  private final class Sweep extends Deletion {
     private KeyRange positions;
     private int stepRowCount = MAX_STEP_ROW_COUNT;
 
-    /** Written by the last evaluation. */
-    private ExpiryStep.Result result = new ExpiryStep.Result(ChangeSet.EMPTY, null);
-
-    Sweep(IndexDefinition index, KeyRange positions, long dueCount) {
-      this.index = index;
+    Sweep(ExpiringIndex index, Instant dueTime, KeyRange positions, long dueCount) {
+      super(index, dueTime, dueCount);
       this.positions = positions;
-      author = CommitAuthor.STORE.withReason(CommitOrigin.describeExpiry(index.spec().name()));
-      estimatedNanos = ROW_NANOS * Math.min(dueCount, MAX_STEP_ROW_COUNT);
     }
 
     @Override
@@ -121,62 +219,85 @@ final class RowExpirer {
     }
 
     @Override
-    public long getEstimatedNanos() {
-      return estimatedNanos;
+    ExpiryStep createStep() {
+      return new ExpiryStep(
+          index.definition, dueTime, index.rejectedRows.splitRange(positions), stepRowCount);
     }
 
     @Override
-    public CommitAuthor getAuthor() {
-      return author;
+    void onStepAccepted(ExpiryStep accepted) {
+      stepRowCount = Math.min(MAX_STEP_ROW_COUNT, stepRowCount + Math.ceilDiv(stepRowCount, 8));
+      continueAfter(accepted);
     }
 
+    /** Rows with many index entries, and a nearly full disk, allow only smaller commits. */
     @Override
-    public Function<PendingState, ChangeSet> beginEvaluation(boolean isOnWorker) {
-      return state -> {
-        result =
-            ExpiryStep.evaluateStep(state, index.id(), positions, stepRowCount, maxCommitBytes);
-        return result.changes();
-      };
-    }
-
-    @Override
-    public void onDecided(Decision decision) {
-      switch (decision) {
-        case Decision.Accepted _ -> finishStep();
-        case Decision.Postponed _ -> {}
-        case Decision.Rejected(RuntimeException cause) -> handleRejection(cause);
-        case Decision.Refused _, Decision.Answered _ ->
-            throw new IllegalStateException("an expiry step cannot end with " + decision);
+    void onStepRejected(ExpiryStep rejected) {
+      byte[] position = rejected.getLastPosition();
+      if (rejected.getVisitedRowCount() > 1) {
+        stepRowCount = rejected.getVisitedRowCount() / 2;
+        enqueueStep();
+      } else if (position != null && tryAddRejectedRow(position)) {
+        enqueueStep();
+      } else {
+        index.isSweeping = false;
       }
     }
 
     @Override
     public void refuse(Failure refusal) {
-      sweptIndexIds.remove(index.id());
+      index.isSweeping = false;
     }
 
-    private void finishStep() {
-      byte[] nextPosition = result.nextPosition();
+    private void continueAfter(ExpiryStep finished) {
+      byte[] nextPosition = finished.getNextPosition();
       if (nextPosition == null) {
-        sweptIndexIds.remove(index.id());
+        index.isSweeping = false;
       } else {
         positions = new KeyRange(nextPosition, positions.toExclusive());
-        stepRowCount = Math.min(MAX_STEP_ROW_COUNT, stepRowCount + Math.ceilDiv(stepRowCount, 8));
-        scheduler.enqueue(CLIENT_ID, this);
+        enqueueStep();
       }
     }
+  }
 
-    /** Rows with many index entries, and a nearly full disk, allow only smaller commits. */
-    private void handleRejection(RuntimeException cause) {
-      if (!(cause instanceof CommitException)) {
-        throw cause;
-      }
-      stepRowCount /= 2;
-      if (stepRowCount > 0) {
-        scheduler.enqueue(CLIENT_ID, this);
-      } else {
-        sweptIndexIds.remove(index.id());
-      }
+  /** Deletes one of the {@link RejectedRows}. */
+  private final class Retry extends Deletion {
+    private final byte[] position;
+
+    Retry(ExpiringIndex index, Instant dueTime, byte[] position) {
+      super(index, dueTime, /* rowCount= */ 1);
+      this.position = position;
+    }
+
+    @Override
+    public long getClientId() {
+      return RETRY_CLIENT_ID;
+    }
+
+    @Override
+    ExpiryStep createStep() {
+      // A majority's clocks may have been set back since the row was due.
+      KeyRange positions =
+          KeyRange.ofKey(position).intersectWith(ExpiryRule.selectDuePositions(dueTime));
+      return new ExpiryStep(index.definition, dueTime, List.of(positions), /* maxRowCount= */ 1);
+    }
+
+    @Override
+    void onStepAccepted(ExpiryStep accepted) {
+      index.rejectedRows.removeRow(position);
+      index.isRetrying = false;
+      index.startRetry(dueTime);
+    }
+
+    @Override
+    void onStepRejected(ExpiryStep rejected) {
+      var _ = tryAddRejectedRow(position);
+      index.isRetrying = false;
+    }
+
+    @Override
+    public void refuse(Failure refusal) {
+      index.isRetrying = false;
     }
   }
 }

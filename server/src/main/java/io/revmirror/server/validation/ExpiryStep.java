@@ -1,79 +1,111 @@
 package io.revmirror.server.validation;
 
-import io.revmirror.engine.IndexEntryVisitor;
+import io.revmirror.engine.extract.ExpiryRule;
+import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.StoredRow;
+import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One commit that deletes the next due rows of an expiring index.
+ * One commit that deletes the next due rows of an expiring index. Its getters describe the last
+ * evaluation, also one that has thrown.
  *
- * <p>Safety (P15): the published index only proposes rows. A row is deleted only if the pending
- * state has the same version of it. That read is a dependency of the evaluation, so a renewal that
- * is ordered before this commit always wins.
+ * <p>Safety (P15): the published index only proposes rows. A row is deleted only if its pending
+ * version is due. That read is a dependency of the evaluation, so a renewal that is ordered before
+ * this commit always wins. Liveness: a write that leaves the row due is no renewal.
  */
-public final class ExpiryStep implements IndexEntryVisitor {
+public final class ExpiryStep {
   /** The key and value bytes after which a step ends. */
   private static final int STEP_BYTES = 128 << 10;
 
-  /**
-   * The outcome of a step.
-   *
-   * @param nextPosition where the following step continues, or null if no due row remains
-   */
-  public record Result(ChangeSet changes, byte @Nullable [] nextPosition) {}
-
-  private final CommitDraft draft;
-  private int remainingRowCount;
+  private final IndexDefinition index;
+  private final Instant dueTime;
+  private final List<KeyRange> positions;
+  private final int maxRowCount;
+  private @Nullable ExpiryRule rule;
+  private int visitedRowCount;
   private long rowBytes;
+  private byte @Nullable [] lastPosition;
   private byte @Nullable [] nextPosition;
 
-  private ExpiryStep(CommitDraft draft, int maxRowCount) {
-    this.draft = draft;
-    remainingRowCount = maxRowCount;
+  /**
+   * Creates a step that visits up to {@code maxRowCount} rows.
+   *
+   * @param positions ascending ranges of {@code index}, in which all rows are due at {@code
+   *     dueTime}
+   */
+  public ExpiryStep(
+      IndexDefinition index, Instant dueTime, List<KeyRange> positions, int maxRowCount) {
+    this.index = index;
+    this.dueTime = dueTime;
+    this.positions = positions;
+    this.maxRowCount = maxRowCount;
   }
 
-  /** Deletes up to {@code maxRowCount} of the rows at {@code duePositions} of an index. */
-  public static Result evaluateStep(
-      PendingState pending,
-      int indexId,
-      KeyRange duePositions,
-      int maxRowCount,
-      int maxCommitBytes) {
-    if (pending.getCatalog().findById(indexId) == null) {
-      return new Result(ChangeSet.EMPTY, null);
+  public ChangeSet evaluateStep(PendingState pending, int maxCommitBytes) {
+    if (pending.getCatalog().findById(index.id()) == null) {
+      return ChangeSet.EMPTY;
     }
-    return pending.readState(
-        () -> {
-          ExpiryStep step = new ExpiryStep(pending.createDraft(maxCommitBytes), maxRowCount);
-          pending.getView().scanIndex(indexId, duePositions, false, maxRowCount + 1L, step);
-          return new Result(step.buildChangeSet(maxRowCount), step.nextPosition);
-        });
+    return pending.readState(() -> deleteRows(pending, pending.createDraft(maxCommitBytes)));
   }
 
-  private ChangeSet buildChangeSet(int maxRowCount) {
-    try {
-      return draft.buildChangeSet();
-    } catch (CommitException e) {
-      if (maxRowCount > 1) {
-        throw e;
-      }
-      return ChangeSet.EMPTY; // No commit can delete this row, and it must not block the others.
+  public int getVisitedRowCount() {
+    return visitedRowCount;
+  }
+
+  /** Returns the position of the last visited row, or null if there is none. */
+  public byte @Nullable [] getLastPosition() {
+    return lastPosition;
+  }
+
+  /** Returns where the following step continues, or null if no due row remains. */
+  public byte @Nullable [] getNextPosition() {
+    return nextPosition;
+  }
+
+  private ChangeSet deleteRows(PendingState pending, CommitDraft draft) {
+    visitedRowCount = 0;
+    rowBytes = 0;
+    lastPosition = null;
+    nextPosition = null;
+    for (int rangeIndex = 0; rangeIndex < positions.size() && nextPosition == null; rangeIndex++) {
+      pending
+          .getView()
+          .scanIndex(
+              index.id(),
+              positions.get(rangeIndex),
+              false,
+              maxRowCount - visitedRowCount + 1L,
+              (indexKey, published) -> visitEntry(draft, indexKey, published));
     }
+    return draft.buildChangeSet();
   }
 
-  @Override
-  public boolean visitEntry(byte[] indexKey, StoredRow published) {
-    if (remainingRowCount-- == 0 || rowBytes >= STEP_BYTES) {
-      nextPosition = Keys.concat(indexKey, published.key());
+  private boolean visitEntry(CommitDraft draft, byte[] indexKey, StoredRow published) {
+    byte[] position = Keys.concat(indexKey, published.key());
+    if (visitedRowCount == maxRowCount || rowBytes >= STEP_BYTES) {
+      nextPosition = position;
       return false;
     }
+    visitedRowCount++;
+    lastPosition = position;
     rowBytes += published.key().length + published.value().length;
     StoredRow current = draft.getRow(published.key());
-    if (current != null && current.modRevision() == published.modRevision()) {
+    if (current != null
+        && (current.modRevision() == published.modRevision() || isDue(current, draft.getMeter()))) {
       draft.deleteScannedRow(current);
     }
     return true;
+  }
+
+  private boolean isDue(StoredRow row, CostMeter meter) {
+    meter.chargeParsing(row.value().length, 1);
+    if (rule == null) {
+      rule = new ExpiryRule(index.spec());
+    }
+    return rule.findTime(row.key(), row.value()).filter(time -> !time.isAfter(dueTime)).isPresent();
   }
 }

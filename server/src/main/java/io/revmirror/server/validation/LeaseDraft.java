@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -100,22 +101,36 @@ public final class LeaseDraft {
   /**
    * Deletes up to {@code maxKeyCount} keys of {@code lease}, in key order. Returns true if that
    * ends the lease, and otherwise marks it as ending.
+   *
+   * @param skippedKeys stay attached, and so keep the lease from ending
+   * @param selectedKeys receives each key before it is deleted, also if this method then throws
    */
-  public boolean tryRevokeLease(Lease lease, int maxKeyCount) {
+  public boolean tryRevokeLease(
+      Lease lease, int maxKeyCount, Set<byte[]> skippedKeys, List<byte[]> selectedKeys) {
     draft.raiseLimitForRangeDeletion(maxKeyCount);
     SortedMap<byte[], StoredRow> rows = new TreeMap<>(Keys.ORDER);
     Iterator<RowVersionId> versions = leases.iterateVersions(lease.id());
+    boolean hasSkippedKey = false;
     while (rows.size() < maxKeyCount && versions.hasNext()) {
       RowVersionId version = versions.next();
+      if (skippedKeys.contains(version.key())) {
+        hasSkippedKey = true;
+        continue;
+      }
       StoredRow row = draft.getRow(version.key());
-      if (row != null && row.modRevision() == version.modRevision()) {
-        rows.put(row.key(), row);
+      if (row != null
+          && row.modRevision() == version.modRevision()
+          && rows.put(row.key(), row) == null) {
+        selectedKeys.add(row.key());
       }
     }
     rows.values().forEach(draft::deleteScannedRow);
-    boolean isComplete = !versions.hasNext();
-    changes.add(
-        isComplete ? new LeaseChange.Drop(lease.id()) : new LeaseChange.Put(lease.asEnding()));
+    boolean isComplete = !versions.hasNext() && !hasSkippedKey;
+    if (isComplete) {
+      changes.add(new LeaseChange.Drop(lease.id()));
+    } else if (!rows.isEmpty()) {
+      changes.add(new LeaseChange.Put(lease.asEnding()));
+    }
     return isComplete;
   }
 

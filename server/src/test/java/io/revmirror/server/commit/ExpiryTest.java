@@ -66,6 +66,27 @@ class ExpiryTest {
   }
 
   @Test
+  void writeThatLeavesTheRowDueIsNoRenewal() {
+    putRow("a/1", 100).expectCommit();
+    leader.setPublicationPaused(true);
+    putRow("a/1", 99).expectCommit();
+
+    expireRows(100);
+
+    assertThat(leader.getValue("a/1")).isNull();
+  }
+
+  @Test
+  void removalOfTheTimeThatIsNotYetPublishedWins() {
+    putRow("a/1", 100).expectCommit();
+    var _ = session.beginTransaction().putRow("a/1", "{}").submit();
+
+    expireRows(100);
+
+    assertThat(leader.getValue("a/1")).isEqualTo("{}");
+  }
+
+  @Test
   void renewalDuringTheEvaluationOfAStepWins() {
     putWave();
     leader.setEvaluationTime(Duration.ofMillis(200));

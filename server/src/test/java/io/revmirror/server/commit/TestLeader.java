@@ -43,6 +43,7 @@ final class TestLeader implements History, AutoCloseable {
   private CommitPipeline pipeline;
   private Duration evaluationTime = Duration.ZERO;
   private int evaluationCount;
+  private int largestProposalBytes;
   private long mirrorRevision;
   private boolean isPublicationPaused;
 
@@ -73,6 +74,10 @@ final class TestLeader implements History, AutoCloseable {
 
   int getEvaluationCount() {
     return evaluationCount;
+  }
+
+  int getLargestProposalBytes() {
+    return largestProposalBytes;
   }
 
   EngineView getView() {
@@ -243,11 +248,16 @@ final class TestLeader implements History, AutoCloseable {
     runtime.schedule(evaluationTime.toNanos(), task);
   }
 
+  private void proposeBatch(ChangeBatch batch) {
+    largestProposalBytes = Math.max(largestProposalBytes, batch.getBytes().length);
+    proposed.add(batch);
+  }
+
   private void startTerm() {
     engine.publish();
     pipeline =
         new CommitPipeline(
-            state, config, runtime, runtime, this::submitEvaluation, this, proposed::add);
+            state, config, runtime, runtime, this::submitEvaluation, this, this::proposeBatch);
     pipeline.setClusterUpgraded(true);
     advanceTime(Duration.ZERO);
   }
