@@ -24,7 +24,7 @@ public abstract sealed class ClientBuilder<B extends ClientBuilder<B>>
   private long readTimeoutNanos = SECONDS.toNanos(3);
   private @Nullable Executor executor;
   private ClientProvider provider = InstalledProvider.INSTANCE;
-  private RevisionFloor revisionFloor = RevisionFloor.PROCESS;
+  private @Nullable RevisionFloor revisionFloor;
 
   ClientBuilder() {}
 

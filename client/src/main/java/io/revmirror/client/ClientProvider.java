@@ -27,7 +27,7 @@ public interface ClientProvider {
       long commitTimeoutNanos,
       long readTimeoutNanos,
       @Nullable Executor executor,
-      RevisionFloor revisionFloor) {}
+      @Nullable RevisionFloor revisionFloor) {}
 
   StoreClient startStoreClient(Settings settings);
 

@@ -6,6 +6,4 @@ package io.revmirror.client;
  * By default all clients in a JVM share one; a test that runs several logical processes in one JVM
  * gives each its own.
  */
-public final class RevisionFloor {
-  static final RevisionFloor PROCESS = new RevisionFloor();
-}
+public final class RevisionFloor {}

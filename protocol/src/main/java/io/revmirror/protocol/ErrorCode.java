@@ -95,5 +95,32 @@ public enum ErrorCode {
   /** The key, range or index is not wholly inside the keyspaces of the partial mirror. */
   OUT_OF_SCOPE,
   /** The store declares no keyspace with the given prefix. */
-  KEYSPACE_NOT_FOUND
+  KEYSPACE_NOT_FOUND;
+
+  /**
+   * Returns whether a node's failure with this code can tell its caller anything about the rows or
+   * the catalogs. The others describe only the node, the caller or the connection.
+   */
+  public boolean reflectsStoreState() {
+    return switch (this) {
+      case INTERNAL,
+          UNSUPPORTED_VERSION,
+          CLUSTER_MISMATCH,
+          UNAUTHENTICATED,
+          PERMISSION_DENIED,
+          UNAVAILABLE,
+          TIMEOUT,
+          CLOSED,
+          NOT_READY,
+          NOT_LEADER,
+          NO_QUORUM,
+          OVERLOADED,
+          OUTCOME_UNKNOWN,
+          SESSION_EXPIRED,
+          STORAGE_FAILURE,
+          REQUEST_EXPIRED ->
+          false;
+      default -> true;
+    };
+  }
 }

@@ -19,18 +19,37 @@ import org.jspecify.annotations.Nullable;
  * that any thread can reach, and reads need no check of their own.
  */
 public final class ProcessHistory {
+  /** That of every client that has no {@link RevisionFloor} of its own. */
+  public static final ProcessHistory DEFAULT = new ProcessHistory();
+
   private static final Map<RevisionFloor, ProcessHistory> PROCESSES = new WeakHashMap<>();
 
   /** Its monitor guards all states, because a successor checks and closes its predecessors. */
   private final Map<UUID, ClusterState> statesById = new HashMap<>();
 
-  public static synchronized ProcessHistory forProcess(RevisionFloor process) {
-    return PROCESSES.computeIfAbsent(process, _ -> new ProcessHistory());
+  public static synchronized ProcessHistory forProcess(@Nullable RevisionFloor process) {
+    return process == null
+        ? DEFAULT
+        : PROCESSES.computeIfAbsent(process, _ -> new ProcessHistory());
   }
 
   public ClusterState getClusterState(UUID clusterId) {
     synchronized (statesById) {
       return statesById.computeIfAbsent(clusterId, _ -> new ClusterState());
+    }
+  }
+
+  /**
+   * Makes later reads include {@code revision}, which a tool has received from a node with the
+   * history {@code reported}, unless that contradicts what the process has seen. It adopts no
+   * history, because a tool also inspects nodes that a client would not admit.
+   */
+  public void raiseMinReadRevision(UUID clusterId, ClusterHistory reported, long revision) {
+    ClusterState state = getClusterState(clusterId);
+    if (state.findConflict(reported) == null
+        && (state.history.isPrefixOf(reported)
+            || revision <= state.history.findLastCommonRevision(reported))) {
+      state.raiseMinReadRevision(revision);
     }
   }
 

@@ -14,6 +14,7 @@ import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.cluster.RevokedIdentities;
 import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.cluster.Welcome;
+import io.revmirror.protocol.read.AppliedRevision;
 import io.revmirror.protocol.rpc.RpcException.Delivery;
 import io.revmirror.protocol.runtime.Cancellable;
 import io.revmirror.protocol.runtime.Connection;
@@ -54,6 +55,7 @@ public final class RpcConnection {
   private volatile @Nullable Topology topology;
   private volatile ClusterHistory history = ClusterHistory.EMPTY;
   private volatile List<String> revokedNames = List.of();
+  private volatile long appliedRevision;
   private volatile boolean closed;
 
   private RpcConnection(
@@ -200,6 +202,11 @@ public final class RpcConnection {
    */
   public List<String> getRevokedNames() {
     return revokedNames;
+  }
+
+  /** Returns the highest {@link AppliedRevision} of this connection, or 0 before the first. */
+  public long getAppliedRevision() {
+    return appliedRevision;
   }
 
   /** Returns the identity of the other side. */
@@ -385,6 +392,8 @@ public final class RpcConnection {
         }
       } else if (message instanceof Success) {
         uploadProgressCount++;
+      } else if (message instanceof AppliedRevision(long revision)) {
+        appliedRevision = Math.max(getAppliedRevision(), revision);
       } else if (welcome != null) {
         if (message instanceof Topology pushed) {
           topology = pushed;

@@ -56,6 +56,7 @@ import io.revmirror.protocol.propagation.MinRevisionReport;
 import io.revmirror.protocol.propagation.MinRevisionRequest;
 import io.revmirror.protocol.propagation.PropagationReply;
 import io.revmirror.protocol.propagation.PropagationRequest;
+import io.revmirror.protocol.read.AppliedRevision;
 import io.revmirror.protocol.read.CatalogReply;
 import io.revmirror.protocol.read.CatalogRequest;
 import io.revmirror.protocol.read.CloseView;
@@ -151,6 +152,7 @@ final class MessageRegistry {
           new MessageType<>(67, MultiGetReply.class, MultiGetReply::readFrom),
           new MessageType<>(70, DelayProbe.class, DelayProbe::readFrom),
           new MessageType<>(74, ClusterHistory.class, ClusterHistory::readFrom),
+          new MessageType<>(75, AppliedRevision.class, AppliedRevision::readFrom),
           new MessageType<>(78, PrefixCatalogRequest.class, PrefixCatalogRequest::readFrom),
           new MessageType<>(79, PrefixCatalogReply.class, PrefixCatalogReply::readFrom),
           new MessageType<>(72, KeyspacesRequest.class, _ -> new KeyspacesRequest()),

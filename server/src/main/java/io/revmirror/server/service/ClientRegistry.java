@@ -48,7 +48,9 @@ public final class ClientRegistry {
   }
 
   ClientConnection registerClient(StoreService store, Connection accepted, String clientName) {
-    Connection connection = new HistoryAnnouncingConnection(accepted, store.getRaft()::getHistory);
+    Connection connection =
+        new HistoryAnnouncingConnection(
+            accepted, store.getRaft()::getHistory, store.getFeed()::getRevision);
     long clientId = lastClientId.incrementAndGet();
     ClientConnection client =
         new ClientConnection(

@@ -6,6 +6,7 @@ import io.revmirror.client.history.model.BackupSchedule;
 import io.revmirror.client.history.model.HistoryGap;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.Futures;
+import io.revmirror.client.internal.ProcessHistory;
 import io.revmirror.client.internal.history.ArchiveWriter;
 import io.revmirror.client.internal.history.BackupAdmin;
 import io.revmirror.client.internal.history.BackupClock;
@@ -181,7 +182,13 @@ public final class ContinuousBackup implements AutoCloseable {
    * none.
    */
   public long getSavedRevision() {
-    return writer.getSavedCatalog().getRestorableRevision();
+    Catalog catalog = writer.getSavedCatalog();
+    StreamPosition saved = catalog.findPosition(catalog.getRestorableRevision());
+    if (saved != null) {
+      ProcessHistory.DEFAULT.raiseMinReadRevision(
+          saved.clusterId(), saved.history(), saved.revision());
+    }
+    return catalog.getRestorableRevision();
   }
 
   /** Returns the gaps in the directory, including those of earlier runs. */

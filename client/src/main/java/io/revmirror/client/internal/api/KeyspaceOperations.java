@@ -76,7 +76,9 @@ final class KeyspaceOperations {
                   .context()
                   .<List<KeyspacesReply>>callOnLoop(result -> askNodes(components, result)));
       if (!replies.isEmpty()) {
-        return mergeReplies(replies);
+        ReadResult<List<Keyspace>> keyspaces = mergeReplies(replies);
+        Futures.joinFuture(components.backend().makeVisible(keyspaces.revision(), 0));
+        return keyspaces;
       }
       if (!tryDelayPoll(deadlineNanos)) {
         throw Futures.joinFuture(

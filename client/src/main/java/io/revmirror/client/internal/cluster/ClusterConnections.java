@@ -19,6 +19,7 @@ import io.revmirror.protocol.cluster.Welcome;
 import io.revmirror.protocol.read.DelayProbe;
 import io.revmirror.protocol.read.SkippedRange;
 import io.revmirror.protocol.rpc.RpcConnection;
+import io.revmirror.protocol.rpc.RpcException;
 import io.revmirror.protocol.security.Identity;
 import io.revmirror.protocol.snapshot.ClientPing;
 import java.util.ArrayList;
@@ -163,6 +164,11 @@ public final class ClusterConnections {
     binding.getClusterState().raiseMinReadRevision(revision);
   }
 
+  /** Returns the highest revision that a node has sent to this process. Thread-safe. */
+  public long getSeenRevision() {
+    return binding.getClusterState().getSeenRevision();
+  }
+
   /** Returns a history that covers every revision that this process has seen. Thread-safe. */
   public ClusterHistory getHistory() {
     return binding.getClusterState().getHistory();
@@ -174,6 +180,25 @@ public final class ClusterConnections {
    */
   public boolean tryRecordRevision(RpcConnection connection, long revision) {
     return binding.tryRecordRevision(connection, revision);
+  }
+
+  /**
+   * Records the revision that {@code failure} reflects, if {@code connection} has just answered
+   * with it. Returns that revision, or 0 if there is none or it belongs to another history.
+   */
+  public long recordFailureRevision(RpcConnection connection, RpcException failure) {
+    long revision = connection.getAppliedRevision();
+    return failure.getDelivery() == RpcException.Delivery.ANSWERED
+            && failure.getCode().reflectsStoreState()
+            && tryRecordRevision(connection, revision)
+        ? revision
+        : 0;
+  }
+
+  /** Returns the exception for the application, whose later reads include what it reflects (P5). */
+  public RevmirrorException exposeFailure(RpcConnection connection, RpcException failure) {
+    raiseMinReadRevision(recordFailureRevision(connection, failure));
+    return Failures.fromRpc(failure);
   }
 
   /**

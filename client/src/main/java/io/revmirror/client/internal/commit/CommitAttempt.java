@@ -185,7 +185,9 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
           new AttemptResult.Saved(
               request.transactionId(), committed.revision(), committed.deletedCount()));
     } else if (reply instanceof Conflict conflict) {
-      finishAttempt(new AttemptResult.Conflicted(request.transactionId(), conflict));
+      finishAttempt(
+          new AttemptResult.Conflicted(
+              request.transactionId(), conflict, getRevision(leader, reply)));
     } else if (reply instanceof Failure failure) {
       onCommitFailure(
           leader,
@@ -218,7 +220,14 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
       case SESSION_EXPIRED, REVISION_TOO_OLD ->
           finishAttempt(new AttemptResult.Aborted(Failures.fromRpc(failure)));
       // That includes TRANSACTION_FENCED: whoever resolved the id may repeat the work itself.
-      default -> abort(Failures.fromRpc(failure));
+      default -> {
+        if (failure.getDelivery() == RpcException.Delivery.ANSWERED && code.reflectsStoreState()) {
+          finishAttempt(
+              new AttemptResult.Rejected(Failures.fromRpc(failure), leader.getAppliedRevision()));
+        } else {
+          abort(Failures.fromRpc(failure));
+        }
+      }
     }
   }
 

@@ -9,6 +9,7 @@ import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.Futures;
 import io.revmirror.client.internal.cluster.ClusterConnections;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.commit.Resolved;
@@ -160,7 +161,8 @@ abstract class LeaderCall<T> {
           pendingLeader = null;
           if (failure != null) {
             onFailure.accept(RpcException.from(failure));
-          } else if (cluster.tryRecordRevision(leader, getRevision(requireNonNull(reply)))) {
+          } else if (cluster.tryRecordRevision(
+              leader, getRevision(leader, requireNonNull(reply)))) {
             onReply.accept(reply);
           } else {
             onFailure.accept(
@@ -172,12 +174,13 @@ abstract class LeaderCall<T> {
         });
   }
 
-  /** Returns the committed revision that {@code reply} reports, or 0. */
-  private static long getRevision(Message reply) {
+  /** Returns the committed revision that {@code reply} of {@code leader} reflects, or 0. */
+  static long getRevision(RpcConnection leader, Message reply) {
     return switch (reply) {
       case Committed committed -> committed.revision();
       case Resolved resolved -> resolved.revision();
-      default -> 0;
+      case Failure failure when !failure.code().reflectsStoreState() -> 0;
+      default -> leader.getAppliedRevision();
     };
   }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.revmirror.client.FeedOptions;
 import io.revmirror.client.FeedPosition;
 import io.revmirror.client.FeedStatistics;
+import io.revmirror.client.RejectedException;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.Failures;
@@ -84,6 +85,7 @@ public final class FeedReader implements AutoCloseable {
       position =
           FeedPositions.resolveStart(options, Futures.joinFuture(stream.readCurrentPosition()));
     } catch (RuntimeException e) {
+      stream.raiseMinReadRevision(stream.getSeenRevision());
       stream.close();
       throw e;
     }
@@ -105,19 +107,25 @@ public final class FeedReader implements AutoCloseable {
         commit = pollSource(deadlineNanos);
       } while (commit == null && !context.hasPassed(deadlineNanos));
       return commit;
+    } catch (RejectedException e) {
+      stream.raiseMinReadRevision(stream.getSeenRevision());
+      throw e;
     } finally {
       sourceLock.unlock();
       closeSourceIfClosed();
     }
   }
 
+  /** The later reads of this process include the result (P5). */
   public FeedPosition getPosition() {
-    return position;
+    FeedPosition current = position;
+    stream.raiseMinReadRevision(current.revision());
+    return current;
   }
 
   public FeedStatistics getStatistics() {
     return new FeedStatistics(
-        position.revision(),
+        getPosition().revision(),
         Duration.ofNanos(Math.max(0, context.getNanoTime() - confirmedNanos)),
         commitCount.get(),
         backupCommitCount.get());

@@ -86,13 +86,15 @@ final class PropagationBarrier {
     } else if (askedLeaders.add(leader)) {
       Futures.handleReply(
           leader.call(new IssuersRequest(revision), IssuersReply.class, REPLY_TIMEOUT_NANOS),
-          this::onIssuersListed,
+          reply -> onIssuersListed(leader, reply),
           failure -> onLeaderFailed(leader, failure));
     }
   }
 
-  private void onIssuersListed(IssuersReply reply) {
-    if (issuers == null) {
+  private void onIssuersListed(RpcConnection leader, IssuersReply reply) {
+    if (!cluster.tryRecordRevision(leader, revision)) {
+      askedLeaders.remove(leader);
+    } else if (issuers == null) {
       issuers = reply.issuers();
       listedNanos = context.getNanoTime();
       completeIfPropagated();
@@ -103,7 +105,7 @@ final class PropagationBarrier {
     askedLeaders.remove(leader);
     if (failure.getCode() == ErrorCode.FUTURE_REVISION
         || Failures.isAccessDenied(failure.getCode())) {
-      future.completeExceptionally(Failures.fromRpc(failure));
+      future.completeExceptionally(cluster.exposeFailure(leader, failure));
     }
   }
 
@@ -122,6 +124,7 @@ final class PropagationBarrier {
   private void completeIfPropagated() {
     context.checkLoopThread();
     if (issuers != null && issuers.stream().allMatch(this::isConfirmedOrExpired)) {
+      cluster.raiseMinReadRevision(revision);
       future.complete(null);
     }
   }

@@ -36,6 +36,17 @@ public interface ReadBackend {
     return waitForRevision(revision);
   }
 
+  /**
+   * Makes the later reads of this process include the committed {@code revision}, which a call is
+   * about to reveal (P5, P6). The minimum revision rises only after the wait for this backend, so
+   * other readers are delayed only if that has timed out. It never fails.
+   *
+   * @param ownSessionId the session whose commit has that revision, or 0
+   */
+  default CompletableFuture<?> makeVisible(long revision, long ownSessionId) {
+    return waitForOwnCommit(revision, ownSessionId).thenRun(() -> raiseMinReadRevision(revision));
+  }
+
   /** Completes once new views include every commit saved before this call, or fails. */
   CompletableFuture<?> waitUntilFresh();
 

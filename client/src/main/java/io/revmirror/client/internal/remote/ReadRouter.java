@@ -239,7 +239,7 @@ final class ReadRouter {
               lastFailure = failure;
               link.markSuspected();
             } else {
-              future.completeExceptionally(Failures.fromRpc(failure));
+              future.completeExceptionally(cluster.exposeFailure(connection, failure));
             }
           });
     }

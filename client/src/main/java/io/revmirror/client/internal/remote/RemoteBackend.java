@@ -85,13 +85,13 @@ public final class RemoteBackend implements ReadBackend {
 
   /** Receives the revision of a view before any of its data is returned. */
   void acceptRevision(long revision, long minRevision, long requestedRevision) {
+    raiseMinReadRevision(revision);
     requireKeptRevision(requestedRevision);
     if (revision < minRevision) {
       throw Failures.fromCode(
           ErrorCode.FUTURE_REVISION,
           "minRevision " + minRevision + " is above the store's revision " + revision);
     }
-    raiseMinReadRevision(revision);
   }
 
   private RemoteView createView(long minRevision, long requestedRevision, boolean isTransaction) {

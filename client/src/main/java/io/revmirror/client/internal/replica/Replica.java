@@ -74,6 +74,12 @@ public final class Replica {
     return current == null ? 0 : current.getRevision();
   }
 
+  /** Returns the revision of the copy that readers can reach, or 0. Thread-safe. */
+  public long getConfirmedCopyRevision() {
+    Confirmation current = confirmation;
+    return current == null ? 0 : current.engine().getRevision();
+  }
+
   /** Returns when the replica was last known to be current, or was created. Thread-safe. */
   public long getConfirmedNanos() {
     return confirmedNanos;

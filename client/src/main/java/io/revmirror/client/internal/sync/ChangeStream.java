@@ -225,6 +225,11 @@ public final class ChangeStream implements AutoCloseable {
     cluster.raiseMinReadRevision(revision);
   }
 
+  /** Returns a revision that covers everything that a failure of this stream can reflect. */
+  public long getSeenRevision() {
+    return cluster.getSeenRevision();
+  }
+
   /** Fails the current feed with {@code CLOSED}, without waiting for its listener. */
   @Override
   public void close() {

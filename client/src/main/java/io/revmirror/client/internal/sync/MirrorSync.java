@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -110,9 +111,12 @@ public final class MirrorSync implements Replica.Observer, Subscriber, StreamedO
     Engine engine = replica.getEngine();
     long confirmedNanos = replica.getConfirmedNanos();
     long nowNanos = context.getNanoTime();
+    long revision = replica.getRevision();
+    // Until the store has confirmed a copy, its revision shows only the progress of the load.
+    cluster.raiseMinReadRevision(replica.getConfirmedCopyRevision());
     return new MirrorStatistics(
         context.isClosed() ? MirrorState.CLOSED : replica.getState(nowNanos),
-        replica.getRevision(),
+        revision,
         Duration.ofNanos(nowNanos - confirmedNanos),
         subscription.getSourceNodeId(),
         state.reloadCount.get(),
@@ -252,16 +256,13 @@ public final class MirrorSync implements Replica.Observer, Subscriber, StreamedO
   @Override
   public void onPublished(ChangeBatch batch) {
     waiters.releaseRevisionWaiters();
-    for (BatchSubscriber subscriber : state.subscribers) {
-      cluster.raiseMinReadRevision(batch.getRevision());
-      subscriber.onBatch(batch, replica.getCatalog());
-    }
+    notifySubscribers(subscriber -> subscriber.onBatch(batch, replica.getCatalog()));
   }
 
   @Override
   public void onConfirmed(boolean isFirst) {
     if (isFirst) {
-      state.subscribers.forEach(subscriber -> subscriber.onReload(replica.getRevision()));
+      notifySubscribers(subscriber -> subscriber.onReload(replica.getRevision()));
     }
     waiters.setSyncProblem("");
     waiters.releaseFreshnessWaiters();
@@ -309,6 +310,14 @@ public final class MirrorSync implements Replica.Observer, Subscriber, StreamedO
     }
   }
 
+  /** A listener learns the revision of the confirmed copy, so later reads must include it (P5). */
+  private void notifySubscribers(Consumer<BatchSubscriber> notification) {
+    for (BatchSubscriber subscriber : state.subscribers) {
+      cluster.raiseMinReadRevision(replica.getRevision());
+      notification.accept(subscriber);
+    }
+  }
+
   /** A context that is about to restart stops writing, so that its copy stays intact. */
   private boolean canModifyEngine() {
     return state.intactEngine != null && !context.hasFailed();
@@ -327,7 +336,7 @@ public final class MirrorSync implements Replica.Observer, Subscriber, StreamedO
       }
     }
     if (replica.getState(context.getNanoTime()) == MirrorState.READY) {
-      state.subscribers.forEach(subscriber -> subscriber.onReady(replica.getRevision()));
+      notifySubscribers(subscriber -> subscriber.onReady(replica.getRevision()));
     }
     state.subscribers.forEach(BatchSubscriber::onTick);
     reconcileCopy();

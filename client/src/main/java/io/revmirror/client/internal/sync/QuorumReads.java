@@ -108,13 +108,14 @@ final class QuorumReads {
 
     private void sendAttempt(NodeLink link) {
       isInFlight = true;
-      LongPredicate readCheck = cluster.createReadCheck(link.getConnection());
+      RpcConnection connection = link.getConnection();
+      LongPredicate readCheck = cluster.createReadCheck(connection);
       Futures.addCallback(
-          operation.sender().apply(link.getConnection()),
+          operation.sender().apply(connection),
           (reply, error) -> {
             isInFlight = false;
             if (error != null) {
-              handleFailure(link, RpcException.from(error));
+              handleFailure(link, connection, RpcException.from(error));
             } else if (readCheck.test(
                 operation.revisionGetter().applyAsLong(requireNonNull(reply)))) {
               result.complete(reply);
@@ -124,10 +125,11 @@ final class QuorumReads {
           });
     }
 
-    private void handleFailure(NodeLink link, RpcException failure) {
+    private void handleFailure(NodeLink link, RpcConnection connection, RpcException failure) {
       if (failure.getCode() == ErrorCode.COMPACTED) {
         compactedNodeIds.add(link.getNodeId());
         compactedFailure = failure;
+        long _ = cluster.recordFailureRevision(connection, failure);
         sendIfIdle();
       } else {
         failureCount++;

@@ -347,6 +347,7 @@ final class Subscription implements RpcListener {
     }
     if (failure.getCode() == ErrorCode.COMPACTED
         || failure.getCode() == ErrorCode.HISTORY_MISMATCH) {
+      long _ = cluster.recordFailureRevision(connection, failure);
       onHistoryRefused(failure, source.request().isReplica());
       return;
     }

@@ -59,7 +59,9 @@ sealed interface RunState<T extends @Nullable Object> {
   record Saved<T extends @Nullable Object>(CommitResult<T> result, long submissionNanos)
       implements RunState<T> {}
 
-  record Failed<T extends @Nullable Object>(Throwable cause) implements RunState<T> {}
+  /** {@code cause} reflects the store at {@code revision}, or at no later one than the views. */
+  record Failed<T extends @Nullable Object>(Throwable cause, long revision)
+      implements RunState<T> {}
 
   /** Returns {@code next}, or throws an {@link IllegalStateException} if it cannot follow. */
   default RunState<T> transitionTo(RunState<T> next) {

@@ -201,7 +201,7 @@ final class TransactionRun<T extends @Nullable Object> {
           awaitAdmission();
         }
       }
-      case BodyResult.ViewExpired<T> expired -> rerunUnlessExpired(expired::cause);
+      case BodyResult.ViewExpired<T> expired -> rerunUnlessExpired(expired::cause, 0);
       case BodyResult.Thrown<T> thrown -> failRun(thrown.cause());
     }
   }
@@ -237,12 +237,14 @@ final class TransactionRun<T extends @Nullable Object> {
       case AttemptResult.Saved saved -> awaitVisibility(committing.attempt(), saved);
       case AttemptResult.Aborted aborted -> {
         trace.endAttempt(TransactionId.NONE, null); // No node has its stages.
-        rerunUnlessExpired(aborted::cause);
+        rerunUnlessExpired(aborted::cause, 0);
       }
-      case AttemptResult.Conflicted(TransactionId transactionId, Conflict conflict) -> {
-        trace.endAttempt(transactionId, conflict);
-        awaitConflictRevision(conflict);
+      case AttemptResult.Conflicted conflicted -> {
+        trace.endAttempt(conflicted.transactionId(), conflicted.conflict());
+        awaitConflictRevision(conflicted.conflict(), conflicted.appliedRevision());
       }
+      case AttemptResult.Rejected rejected ->
+          scheduleFailure(rejected.cause(), rejected.appliedRevision());
     }
   }
 
@@ -258,13 +260,15 @@ final class TransactionRun<T extends @Nullable Object> {
   }
 
   /** There is no back-off, because the leader paces contending clients by delaying its replies. */
-  private void awaitConflictRevision(Conflict conflict) {
-    RunState.Conflicted<T> conflicted = enterState(new RunState.Conflicted<>(conflict));
+  private void awaitConflictRevision(Conflict conflict, long appliedRevision) {
+    enterState(new RunState.Conflicted<>(conflict));
     runner.conflictCount.increment();
     grantToken = conflict.grantToken();
     Futures.addCallback(
         deadline.limitWait(runner.backend.waitForPendingRevision(conflict.revision())),
-        (_, _) -> rerunUnlessExpired(() -> createConflictFailure(conflicted.conflict())));
+        (_, _) ->
+            rerunUnlessExpired(
+                () -> createConflictFailure(conflict, appliedRevision), appliedRevision));
   }
 
   private void awaitVisibility(BodyResult.Written<T> attempt, AttemptResult.Saved commit) {
@@ -281,6 +285,7 @@ final class TransactionRun<T extends @Nullable Object> {
         enterState(new RunState.Saved<>(commitResult, attempt.submissionNanos()));
     runAfter(
         runner
+            .backend
             .makeVisible(commit.revision(), commit.transactionId().sessionId())
             .thenRun(
                 () -> {
@@ -293,9 +298,9 @@ final class TransactionRun<T extends @Nullable Object> {
         });
   }
 
-  private void rerunUnlessExpired(Supplier<RevmirrorException> failure) {
+  private void rerunUnlessExpired(Supplier<RevmirrorException> failure, long revision) {
     if (runner.context.hasPassed(deadline.getRetryDeadlineNanos())) {
-      scheduleFailure(failure.get());
+      scheduleFailure(failure.get(), revision);
     } else {
       awaitRevision();
     }
@@ -307,13 +312,18 @@ final class TransactionRun<T extends @Nullable Object> {
 
   /** Fails the call from a step that runs on {@code executor}. */
   private void failRun(Throwable cause) {
-    enterState(new RunState.Failed<>(cause));
+    enterState(new RunState.Failed<>(cause, 0));
     reportFailure(cause);
   }
 
   private void scheduleFailure(Throwable cause) {
-    enterState(new RunState.Failed<>(cause));
-    executor.execute(() -> reportFailure(cause));
+    scheduleFailure(cause, 0);
+  }
+
+  /** Fails the call once the reads of this process include {@code revision} (P5). */
+  private void scheduleFailure(Throwable cause, long revision) {
+    enterState(new RunState.Failed<>(cause, revision));
+    runAfter(runner.backend.makeVisible(revision, 0), () -> reportFailure(cause));
   }
 
   /** Ends the call without waiting for its next step, which may run concurrently. */
@@ -323,7 +333,10 @@ final class TransactionRun<T extends @Nullable Object> {
         runner.backend.raiseMinReadRevision(saved.result().revision());
         reportSaved(saved);
       }
-      case RunState.Failed<T> failed -> reportFailure(failed.cause());
+      case RunState.Failed<T> failed -> {
+        runner.backend.raiseMinReadRevision(failed.revision());
+        reportFailure(failed.cause());
+      }
       default -> reportFailure(cause);
     }
   }
@@ -349,9 +362,15 @@ final class TransactionRun<T extends @Nullable Object> {
     result.abortWith(failure);
   }
 
-  private ConflictException createConflictFailure(Conflict conflict) {
+  /** A revision above {@code appliedRevision} may never commit, so the message omits it. */
+  private ConflictException createConflictFailure(Conflict conflict, long appliedRevision) {
     return new ConflictException(
-        "the transaction still conflicts after %d attempts: %s changed at revision %d"
-            .formatted(bodyRunner.getAttemptCount(), conflict.describeKey(), conflict.revision()));
+        "the transaction still conflicts after %d attempts: %s %s"
+            .formatted(
+                bodyRunner.getAttemptCount(),
+                conflict.describeKey(),
+                conflict.revision() <= appliedRevision
+                    ? "changed at revision " + conflict.revision()
+                    : "has concurrent writers"));
   }
 }

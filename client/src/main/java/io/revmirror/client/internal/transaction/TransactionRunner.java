@@ -64,7 +64,7 @@ public final class TransactionRunner {
   public CompletableFuture<CommitOutcome> resolveCommit(TransactionId transactionId) {
     return sender
         .resolveCommit(requireNonNull(transactionId, "transactionId"))
-        .thenCompose(outcome -> makeVisible(outcome.revision(), 0).thenApply(_ -> outcome));
+        .thenCompose(outcome -> backend.makeVisible(outcome.revision(), 0).thenApply(_ -> outcome));
   }
 
   /** Continues the counters of the runner that this one replaces. */
@@ -81,16 +81,6 @@ public final class TransactionRunner {
         Duration.ofNanos(totalCommitNanos.sum()),
         conflictCount.sum(),
         failureCount.sum());
-  }
-
-  /**
-   * Establishes P6 for a saved commit. The minimum revision rises only after the wait, so other
-   * readers are held up only if the wait has timed out.
-   */
-  CompletableFuture<?> makeVisible(long revision, long ownSessionId) {
-    return backend
-        .waitForOwnCommit(revision, ownSessionId)
-        .thenRun(() -> backend.raiseMinReadRevision(revision));
   }
 
   synchronized void recordLatency(long latencyNanos) {

@@ -31,7 +31,7 @@ class RunStateTest {
           new RunState.Conflicted<>(new Conflict(0, new byte[0], 1, Conflict.NO_GRANT)),
           new RunState.Read<>(),
           new RunState.Saved<>(new CommitResult<>("value", 1, TransactionId.NONE, 1), 0),
-          new RunState.Failed<>(new IllegalArgumentException()));
+          new RunState.Failed<>(new IllegalArgumentException(), 0));
 
   @Test
   void allowsExactlyTheDocumentedTransitions() {

@@ -10,6 +10,7 @@ import io.revmirror.client.admin.RecoveryOptions;
 import io.revmirror.client.admin.RecoveryReport;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.Futures;
+import io.revmirror.client.internal.ProcessHistory;
 import io.revmirror.engine.model.Scope;
 import io.revmirror.engine.snapshot.SnapshotManifest;
 import io.revmirror.engine.snapshot.ZstdLibrary;
@@ -61,6 +62,7 @@ public final class DefaultAdminClient extends AdminClient {
 
   private final Environment environment;
   private final boolean ownsEnvironment;
+  private final ProcessHistory process;
   private final EventLoop loop;
   private final WorkerPool backupWorker;
   private final NodeCaller caller;
@@ -69,15 +71,20 @@ public final class DefaultAdminClient extends AdminClient {
 
   /** Creates a client in {@code environment}, which the caller closes. */
   public DefaultAdminClient(List<Endpoint> endpoints, Environment environment) {
-    this(new ClusterSelector(endpoints, null), environment, false);
+    this(new ClusterSelector(endpoints, null), environment, false, new ProcessHistory());
   }
 
-  DefaultAdminClient(ClusterSelector selector, Environment environment, boolean ownsEnvironment) {
+  DefaultAdminClient(
+      ClusterSelector selector,
+      Environment environment,
+      boolean ownsEnvironment,
+      ProcessHistory process) {
+    this.process = process;
     this.environment = environment;
     this.ownsEnvironment = ownsEnvironment;
     loop = environment.createEventLoop("revmirror-admin");
     backupWorker = environment.createWorkerPool("revmirror-backup", 1);
-    caller = new NodeCaller(environment, loop);
+    caller = new NodeCaller(environment, loop, process);
     statusQuery = new StatusQuery(caller, selector);
   }
 
@@ -470,6 +477,13 @@ public final class DefaultAdminClient extends AdminClient {
                                     skippedRanges,
                                     manifest.attachment())
                                 .encode())))
-            .getResult());
+            .getResult()
+            .thenApply(
+                manifest -> {
+                  process
+                      .getClusterState(manifest.clusterId())
+                      .raiseMinReadRevision(manifest.revision());
+                  return manifest;
+                }));
   }
 }

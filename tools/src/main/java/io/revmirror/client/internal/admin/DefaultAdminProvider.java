@@ -1,6 +1,7 @@
 package io.revmirror.client.internal.admin;
 
 import io.revmirror.client.admin.AdminProvider;
+import io.revmirror.client.internal.ProcessHistory;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.cluster.ClusterSelector;
 import io.revmirror.protocol.runtime.SystemEnvironment;
@@ -17,6 +18,7 @@ public final class DefaultAdminProvider implements AdminProvider {
     return new DefaultAdminClient(
         new ClusterSelector(endpoints, expectedClusterId),
         SystemEnvironment.create(tlsConfig),
-        true);
+        true,
+        ProcessHistory.DEFAULT);
   }
 }

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.Futures;
+import io.revmirror.client.internal.ProcessHistory;
 import io.revmirror.engine.disk.DiskTasks;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
@@ -44,10 +45,18 @@ final class NodeCaller {
   private final RevokedNodes revokedNodes = new RevokedNodes();
   private final Environment environment;
   private final EventLoop loop;
+  private final ProcessHistory process;
   private final RpcConnectionCache statusConnections;
   private volatile @Nullable UUID clusterId;
 
+  /** Creates a caller whose replies do not affect the reads of other clients. */
   NodeCaller(Environment environment, EventLoop loop) {
+    this(environment, loop, new ProcessHistory());
+  }
+
+  /** The later reads of {@code process} include the revision behind each reply (P5). */
+  NodeCaller(Environment environment, EventLoop loop, ProcessHistory process) {
+    this.process = process;
     this.environment = environment;
     this.loop = loop;
     statusConnections = createConnections(null);
@@ -127,7 +136,14 @@ final class NodeCaller {
               return (refusal == null
                       ? RpcConnectionCache.callOrClose(connection, request, timeoutNanos)
                       : CompletableFuture.<Message>completedFuture(refusal))
-                  .thenApply(reply -> new Answer<>(reply, connection.getIdentity()));
+                  .thenApply(
+                      reply -> {
+                        process.raiseMinReadRevision(
+                            connection.getWelcome().clusterId(),
+                            connection.getHistory(),
+                            connection.getAppliedRevision());
+                        return new Answer<>(reply, connection.getIdentity());
+                      });
             });
   }
 
