@@ -4,22 +4,40 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.Limits;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
- * A mutable JSON value. Two are equal if they differ only in the order of members, in escapes, or
- * in the notation of numbers. Encoding keeps that order and every scalar's bytes, but no spaces.
+ * A mutable JSON value, which {@link JsonEquality} compares. Encoding keeps the order of members,
+ * every scalar's bytes and each {@link ImpliedMarker}, but no other spaces.
  */
 sealed interface JsonTree {
-  record JsonObject(Map<String, JsonTree> members) implements JsonTree {
+  /** {@code requiredNames} are the names of the members that are neither null nor implied. */
+  record JsonObject(Map<String, JsonTree> members, Set<String> requiredNames) implements JsonTree {
     JsonObject() {
-      this(new LinkedHashMap<>());
+      this(new LinkedHashMap<>(), new LinkedHashSet<>());
+    }
+
+    void putMember(String name, JsonTree value, boolean isImplied) {
+      members.put(name, value);
+      if (isImplied || value.getToken() == JsonToken.VALUE_NULL) {
+        requiredNames.remove(name);
+      } else {
+        requiredNames.add(name);
+      }
+    }
+
+    void removeMember(String name) {
+      members.remove(name);
+      requiredNames.remove(name);
     }
   }
 
@@ -66,7 +84,8 @@ sealed interface JsonTree {
       JsonObject object = new JsonObject();
       for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
         parser.nextToken();
-        object.members().put(name, readValue(parser, document));
+        boolean isImplied = ImpliedMarker.isMarked(document, StrictJson.getTokenOffset(parser));
+        object.putMember(name, readValue(parser, document), isImplied);
       }
       return object;
     }
@@ -109,13 +128,17 @@ sealed interface JsonTree {
     }
     int startSize = writer.getSize();
     switch (value) {
-      case JsonObject(Map<String, JsonTree> members) -> {
+      case JsonObject(Map<String, JsonTree> members, Set<String> requiredNames) -> {
         writer.writeByte('{');
         members.forEach(
             (name, member) -> {
               writeSeparator(writer, startSize);
               writer.writeByte('"').writeRaw(JsonStringEncoder.getInstance().quoteAsUTF8(name));
-              writeValue(member, writer.writeByte('"').writeByte(':'), depth + 1);
+              writer.writeByte('"');
+              if (!requiredNames.contains(name) && member.getToken() != JsonToken.VALUE_NULL) {
+                writer.writeRaw(Keys.fromString(ImpliedMarker.TEXT));
+              }
+              writeValue(member, writer.writeByte(':'), depth + 1);
             });
         writer.writeByte('}');
       }

@@ -12,8 +12,9 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Edits and tests JSON values, with the equality and the encoding of {@link JsonTree}. A missing
- * member counts as null, and a null {@code value} is an absent row.
+ * Edits and tests JSON values, with {@link JsonEquality} and the encoding of {@link JsonTree}. A
+ * missing member counts as null, and a null {@code value} is an absent row. An edited member and
+ * its parents lose their {@link ImpliedMarker}.
  *
  * <p>Each method throws an {@link InvalidValueException} that names {@code key} if an argument is
  * malformed, or if a member on the way has another type than it needs.
@@ -45,7 +46,7 @@ public final class JsonUpdates {
           UnaryOperator<JsonTree> edit =
               member -> {
                 List<JsonTree> elements = getElements(member);
-                if (!elements.contains(added)) {
+                if (elements.stream().noneMatch(stored -> JsonEquality.isEqual(stored, added))) {
                   elements.add(added);
                 }
                 return new JsonArray(elements);
@@ -55,16 +56,26 @@ public final class JsonUpdates {
         });
   }
 
-  /** Removes every element that equals {@code element}. It creates no member and no row. */
+  /**
+   * Removes every element that equals {@code element}. It creates no member and no row.
+   *
+   * @throws InvalidValueException if no element is equal, but one may be the same object with its
+   *     default values stored
+   */
   public static byte @Nullable [] removeFromSet(
       byte[] key, byte @Nullable [] value, String pointer, byte[] element) {
     Supplier<Optional<byte[]>> removal =
         () -> {
           JsonTree root = parseValue(value);
-          JsonTree member = findMember(root, JsonIncrement.compilePointer(pointer));
-          return getElements(member).removeIf(parseValue(element)::equals)
-              ? Optional.of(root.encodeDocument())
-              : Optional.empty();
+          JsonPointer path = JsonIncrement.compilePointer(pointer);
+          List<JsonTree> elements = getElements(findMember(root, path));
+          JsonTree removed = parseValue(element);
+          if (elements.removeIf(stored -> JsonEquality.isEqual(stored, removed))) {
+            return Optional.of(
+                replaceMember(root, path, _ -> new JsonArray(elements)).encodeDocument());
+          }
+          checkUnambiguous(elements, removed);
+          return Optional.empty();
         };
     return describeFailure("remove from", pointer, key, removal).orElse(value);
   }
@@ -76,8 +87,19 @@ public final class JsonUpdates {
         pointer,
         key,
         () ->
-            findMember(parseValue(value), JsonIncrement.compilePointer(pointer))
-                .equals(parseValue(expected)));
+            JsonEquality.isEqual(
+                findMember(parseValue(value), JsonIncrement.compilePointer(pointer)),
+                parseValue(expected)));
+  }
+
+  private static void checkUnambiguous(List<JsonTree> elements, JsonTree removed) {
+    for (int index = 0; index < elements.size(); index++) {
+      if (JsonEquality.isEqualWithoutDefaults(elements.get(index), removed)) {
+        throw new InvalidValueException(
+            "no element is equal, but element %d differs only in members that are false, 0 or empty and that the argument lacks; pass those members with their values to remove it, or as null to keep it"
+                .formatted(index));
+      }
+    }
   }
 
   /** By RFC 7396 any other value replaces the row, which a put does without ambiguity. */
@@ -99,9 +121,10 @@ public final class JsonUpdates {
         .forEach(
             (name, change) -> {
               if (change.equals(NULL)) {
-                result.members().remove(name);
+                result.removeMember(name);
               } else {
-                result.members().put(name, mergePatch(getMember(result, name), change));
+                result.putMember(
+                    name, mergePatch(getMember(result, name), change), /* isImplied= */ false);
               }
             });
     return result;
@@ -131,7 +154,8 @@ public final class JsonUpdates {
     }
     JsonObject object = root.equals(NULL) ? new JsonObject() : requireObject(root, path);
     String name = path.getMatchingProperty();
-    object.members().put(name, replaceMember(getMember(object, name), path.tail(), edit));
+    object.putMember(
+        name, replaceMember(getMember(object, name), path.tail(), edit), /* isImplied= */ false);
     return object;
   }
 

@@ -57,6 +57,16 @@ class JsonUpdatesTest {
           {'s':[true]}          | /s     | 'true'        | {'s':[true,'true']}   | {'s':[true]}
           {'s':[9007199254740993]} | /s  | 9007199254740992 | {'s':[9007199254740993,9007199254740992]} | {'s':[9007199254740993]}
           {'s':[{'p':1,'q':2}]} | /s     | {'q':2,'p':1} | {'s':[{'p':1,'q':2}]} | {'s':[]}
+          {'s':[{'p':1,'q':null}]} | /s  | {'p':1}       | {'s':[{'p':1,'q':null}]} | {'s':[]}
+          {'s':[[{'p':{}}]]}    | /s     | [{'p':{'q':null}}] | {'s':[[{'p':{}}]]} | {'s':[]}
+          {'s':[[null]]}        | /s     | []            | {'s':[[null],[]]}     | {'s':[[null]]}
+          {'s':[{'q'  :0},{'q':0}]} | /s | {}            | {'s':[{'q'  :0},{'q':0}]} | {'s':[{'q':0}]}
+          {'s':[{'q'  :0}]}     | /s     | {'q':0}       | {'s':[{'q'  :0}]}     | {'s':[]}
+          {'s':[{'q'  :0}]}     | /s     | {'q':1}       | {'s':[{'q'  :0},{'q':1}]} | {'s':[{'q'  :0}]}
+          {'s':[{},{'q':0},{'q':1}]} | /s | {'q'  :0}    | {'s':[{},{'q':0},{'q':1}]} | {'s':[{'q':1}]}
+          {'s':[{'q'  : 1}]}    | /s     | {}            | {'s':[{'q':1},{}]}    | {'s':[{'q'  : 1}]}
+          {'s':[{}]}            | /s     | {'q':0}       | {'s':[{},{'q':0}]}    | {'s':[{}]}
+          {'s':[{'q':0}]}       | /s     | {'q':null}    | {'s':[{'q':0},{'q':null}]} | {'s':[{'q':0}]}
           {'s':null}            | /s     | 1             | {'s':[1]}             | {'s':null}
           {'a':[{'s':[1]}]}     | /a/0/s | 1             | {'a':[{'s':[1]}]}     | {'a':[{'s':[]}]}
                                 | /a~1b/s | 1            | {'a/b':{'s':[1]}}     |
@@ -93,6 +103,29 @@ class JsonUpdatesTest {
             () -> JsonUpdates.removeFromSet(KEY, toJson(value), pointer, toJson(element)))
         .isInstanceOf(InvalidValueException.class)
         .hasMessageContainingAll("key k", expectedCause);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"false", "0.0", "''", "[]", "{}"})
+  void removalThatMayMeanAnElementWithAStoredDefaultIsRefused(String defaultValue) {
+    byte[] value = toJson("{'s':[1,{'p':1,'q':" + defaultValue + "}]}");
+    assertThatThrownBy(() -> JsonUpdates.removeFromSet(KEY, value, "/s", toJson("{'p':1}")))
+        .isInstanceOf(InvalidValueException.class)
+        .hasMessageContainingAll("key k", "element 1 differs only");
+    assertThat(JsonUpdates.removeFromSet(KEY, value, "/s", toJson("{'p':2}"))).isEqualTo(value);
+  }
+
+  @Test
+  void editedMemberAndItsParentsAreNoLongerImplied() {
+    byte[] value = toJson("{'a'  :{'n'  :0,'s'  :[1]},'b'  :0}");
+    assertThat(JsonIncrement.addToField(KEY, value, "/a/n", 1))
+        .isEqualTo(toJson("{'a':{'n':1,'s'  :[1]},'b'  :0}"));
+    assertThat(JsonUpdates.applyPatch(KEY, value, toJson("{'a':{'n':1}}")))
+        .isEqualTo(toJson("{'a':{'n':1,'s'  :[1]},'b'  :0}"));
+    assertThat(JsonUpdates.addToSet(KEY, value, "/a/s", toJson("2")))
+        .isEqualTo(toJson("{'a':{'n'  :0,'s':[1,2]},'b'  :0}"));
+    assertThat(JsonUpdates.removeFromSet(KEY, value, "/a/s", toJson("1")))
+        .isEqualTo(toJson("{'a':{'n'  :0,'s':[]},'b'  :0}"));
   }
 
   @Test

@@ -225,7 +225,6 @@ final class PartialMirrorTest {
     return results;
   }
 
-  /** A full mirror stores an omitted member only because it knows that an index reads it. */
   @Test
   void typedWriteKeepsAMemberThatAnUnmirroredIndexReads() {
     Table<Counter> counters = Table.ofJson("counters/", Counter.class);

@@ -39,7 +39,6 @@ final class DefaultBulkWriter extends BulkWriter {
   private final Deque<BulkCommit> commitsInFlight = new ArrayDeque<>();
   private final Set<ByteBuffer> keysInFlight = new HashSet<>();
   private final AtomicLong revision = new AtomicLong();
-  private final JobIndexes indexes;
   private BulkCommit openCommit;
   private long writeCount;
   private long savedCount;
@@ -57,7 +56,6 @@ final class DefaultBulkWriter extends BulkWriter {
       TransactionOptions options,
       JobGuards guards) {
     this.guards = guards;
-    this.indexes = new JobIndexes(client);
     this.transactions = transactions;
     this.backoff = backoff;
     this.uniqueIndexes = uniqueIndexes;
@@ -73,7 +71,7 @@ final class DefaultBulkWriter extends BulkWriter {
   @Override
   public <T> void put(Table<T> table, String key, T value) {
     byte[] rawKey = table.toRawKey(key);
-    addWrite(rawKey, DefaultTable.from(table).encodeValue(rawKey, null, value, indexes));
+    addWrite(rawKey, DefaultTable.from(table).encodeValue(rawKey, value));
   }
 
   @Override

@@ -12,6 +12,7 @@ import io.revmirror.client.internal.codec.BytesCodec;
 import io.revmirror.client.internal.codec.CatalogSource;
 import io.revmirror.client.internal.codec.JsonCodec;
 import io.revmirror.client.internal.codec.QueryValues;
+import io.revmirror.client.internal.codec.TypedOperands;
 import io.revmirror.client.internal.codec.UnverifiableRowException;
 import io.revmirror.client.internal.codec.Utf8Codec;
 import io.revmirror.engine.model.IndexSpec;
@@ -124,23 +125,40 @@ final class DefaultTable<T> extends Table<T> {
     }
   }
 
-  /** Returns false if {@link #encodeValue} is known to ignore {@code previousBytes}. */
+  /** Returns false if {@link #mergeValue} is known to ignore {@code previousBytes}. */
   boolean usesPreviousValue() {
     return !(codec instanceof BytesCodec || codec instanceof Utf8Codec);
   }
 
-  /** Encodes {@code value}, unless a read under {@code indexes} would refuse the row. */
-  byte[] encodeValue(
-      byte[] rawKey, byte @Nullable [] previousBytes, T value, CatalogSource indexes) {
-    requireNonNull(value, "value");
+  /** Encodes a row that replaces any stored one. */
+  byte[] encodeValue(byte[] rawKey, T value) {
     try {
-      if (codec instanceof JsonCodec<T> json) {
-        return json.encodeRow(rawKey, previousBytes, value, indexes);
-      }
-      return previousBytes == null ? codec.encode(value) : codec.encodeUpdate(previousBytes, value);
+      return codec.encode(requireNonNull(value, "value"));
     } catch (IOException e) {
       throw createCodecException("encode", rawKey, e);
     }
+  }
+
+  /**
+   * Merges {@code value} into a row, unless a read under {@code indexes} would refuse the result.
+   */
+  byte[] mergeValue(byte[] rawKey, byte[] previousBytes, T value, CatalogSource indexes) {
+    requireNonNull(value, "value");
+    try {
+      return codec instanceof JsonCodec<T> json
+          ? json.mergeRow(rawKey, previousBytes, value, indexes)
+          : codec.encodeUpdate(previousBytes, value);
+    } catch (IOException e) {
+      throw createCodecException("encode", rawKey, e);
+    }
+  }
+
+  /** Encodes the operand of a set update or value guard at {@code pointer}. */
+  byte[] encodeOperand(String pointer, @Nullable Object operand, TypedOperands.Role role) {
+    byte[] bytes = JsonOperands.encodeOperand(operand);
+    return codec instanceof JsonCodec<T> json
+        ? json.getOperands().completeOperand(requireNonNull(pointer, "pointer"), bytes, role)
+        : bytes;
   }
 
   private static RejectedException createCodecException(

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.revmirror.client.Query;
 import io.revmirror.client.Table;
 import io.revmirror.client.Transaction;
+import io.revmirror.client.internal.codec.TypedOperands.Role;
 import io.revmirror.client.internal.codec.Utf8Codec;
 import io.revmirror.client.internal.transaction.RangeDeletions;
 import io.revmirror.client.internal.transaction.ReadRevisionSource;
@@ -43,16 +44,19 @@ final class DefaultTransaction extends DefaultView
   @Override
   public <T> void put(Table<T> table, String key, T value) {
     byte[] rawKey = table.toRawKey(key);
-    byte[] previousBytes =
-        DefaultTable.from(table).usesPreviousValue() ? buffer.getObservedValue(rawKey) : null;
+    DefaultTable<T> rows = DefaultTable.from(table);
+    byte[] previousBytes = rows.usesPreviousValue() ? buffer.getObservedValue(rawKey) : null;
     buffer.putRow(
-        rawKey, DefaultTable.from(table).encodeValue(rawKey, previousBytes, value, buffer));
+        rawKey,
+        previousBytes == null
+            ? rows.encodeValue(rawKey, value)
+            : rows.mergeValue(rawKey, previousBytes, value, buffer));
   }
 
   @Override
   public <T> void replace(Table<T> table, String key, T value) {
     byte[] rawKey = table.toRawKey(key);
-    buffer.putRow(rawKey, DefaultTable.from(table).encodeValue(rawKey, null, value, buffer));
+    buffer.putRow(rawKey, DefaultTable.from(table).encodeValue(rawKey, value));
   }
 
   @Override
@@ -91,12 +95,30 @@ final class DefaultTransaction extends DefaultView
   }
 
   @Override
+  public void addToSet(Table<?> table, String key, String pointer, Object element) {
+    byte[] json = encodeElement(table, pointer, element, Role.ADDED_ELEMENT);
+    buffer.updateRow(new Write.AddToSet(table.toRawKey(key), pointer, json));
+  }
+
+  @Override
   public void removeFromSet(byte[] key, String pointer, Object element) {
     buffer.updateRow(
         new Write.RemoveFromSet(
             key.clone(),
             requireNonNull(pointer, "pointer"),
             JsonOperands.encodeOperand(requireNonNull(element, "element"))));
+  }
+
+  @Override
+  public void removeFromSet(Table<?> table, String key, String pointer, Object element) {
+    byte[] json = encodeElement(table, pointer, element, Role.REMOVED_ELEMENT);
+    buffer.updateRow(new Write.RemoveFromSet(table.toRawKey(key), pointer, json));
+  }
+
+  private static byte[] encodeElement(Table<?> table, String pointer, Object element, Role role) {
+    return DefaultTable.from(table)
+        .encodeOperand(
+            requireNonNull(pointer, "pointer"), requireNonNull(element, "element"), role);
   }
 
   @Override

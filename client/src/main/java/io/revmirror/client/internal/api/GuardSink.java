@@ -3,6 +3,8 @@ package io.revmirror.client.internal.api;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.client.RowGuards;
+import io.revmirror.client.Table;
+import io.revmirror.client.internal.codec.TypedOperands.Role;
 import io.revmirror.client.internal.codec.Utf8Codec;
 import io.revmirror.protocol.commit.Guard;
 import org.jspecify.annotations.Nullable;
@@ -14,10 +16,18 @@ interface GuardSink extends RowGuards {
 
   @Override
   default void requireValue(byte[] key, String pointer, @Nullable Object expected) {
+    addValueGuard(key.clone(), pointer, JsonOperands.encodeOperand(expected));
+  }
+
+  @Override
+  default void requireValue(Table<?> table, String key, String pointer, @Nullable Object expected) {
+    byte[] json = DefaultTable.from(table).encodeOperand(pointer, expected, Role.EXPECTED_VALUE);
+    addValueGuard(table.toRawKey(key), pointer, json);
+  }
+
+  private void addValueGuard(byte[] key, String pointer, byte[] json) {
     int pointerBytes = Utf8Codec.encodeText(requireNonNull(pointer, "pointer")).length;
-    byte[] json = JsonOperands.encodeOperand(expected);
-    addGuard(
-        new Guard.ValueEquals(key.clone(), pointer, json), key.length + pointerBytes + json.length);
+    addGuard(new Guard.ValueEquals(key, pointer, json), key.length + pointerBytes + json.length);
   }
 
   @Override

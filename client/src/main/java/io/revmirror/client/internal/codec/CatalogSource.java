@@ -11,11 +11,6 @@ public interface CatalogSource {
    */
   IndexCatalog getCatalog();
 
-  /** Returns whether an index that {@link #getCatalog} lacks may cover a key. */
-  default boolean isCatalogPartial() {
-    return false;
-  }
-
   /** Notes that a read has failed with {@code OUT_OF_SCOPE} because of such a marker. */
   default void countScopeRefusal() {}
 }

@@ -5,8 +5,10 @@ import io.revmirror.client.internal.codec.decoder.TypeDescription;
 import io.revmirror.client.internal.codec.decoder.TypeDescription.BeanType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +84,29 @@ final class ClassCatalog {
       return binding.createInspector().describeType(type);
     } catch (IllegalArgumentException _) {
       return new TypeDescription.ScalarType(Object.class);
+    }
+  }
+
+  /** Returns the other classes that a value of {@code bean} in {@code parent} is known to have. */
+  Set<Class<?>> listSubtypes(BeanType bean, TypeDescription.@Nullable Member parent) {
+    Set<Class<?>> subtypes = new LinkedHashSet<>(bean.subtypes().values());
+    if (parent != null) {
+      subtypes.addAll(parent.subtypes().values());
+    }
+    if (isApplicationClass(bean.rawClass())) {
+      subtypes.add(getLayout(bean.rawClass()).decodedClass);
+      addPermittedSubclasses(bean.rawClass(), subtypes);
+    }
+    subtypes.removeIf(type -> type == bean.rawClass() || !bean.rawClass().isAssignableFrom(type));
+    return subtypes;
+  }
+
+  private static void addPermittedSubclasses(Class<?> type, Set<Class<?>> subtypes) {
+    if (type.isSealed()) {
+      for (Class<?> subtype : type.getPermittedSubclasses()) {
+        subtypes.add(subtype);
+        addPermittedSubclasses(subtype, subtypes);
+      }
     }
   }
 

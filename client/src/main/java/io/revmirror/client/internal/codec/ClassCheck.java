@@ -101,7 +101,7 @@ final class ClassCheck {
     nodes.put(type.getTypeName(), node);
     switch (catalog.describeType(type)) {
       case ScalarType _ -> {}
-      case WrapperType(Type content) -> node.alternatives.add(visitType(content));
+      case WrapperType(Type content, _) -> node.alternatives.add(visitType(content));
       case MapType map -> node.mapValue = visitType(map.valueType());
       case BeanType bean -> visitBean(bean, node);
     }

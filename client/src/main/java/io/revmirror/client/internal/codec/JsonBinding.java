@@ -26,7 +26,7 @@ public interface JsonBinding<T> {
   @Nullable T readValue(byte[] json) throws IOException;
 
   /** Like {@link #readValue(byte[])}, for a part of a value. */
-  @Nullable Object readValue(byte[] json, Class<?> type) throws IOException;
+  @Nullable Object readValue(byte[] json, Type type) throws IOException;
 
   byte[] writeValue(Object value, Inclusion inclusion) throws IOException;
 

@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>A put reads its own row, and {@link ValueComparison} compares the result with the caller's
  *       object. No other step of a put, including the merge, is trusted to keep the value.
  * </ul>
+ *
+ * <p>The bytes of a row depend on no index catalog, because a writer's may be filtered or outdated.
  */
 public final class JsonCodec<T> implements ValueCodec<T> {
   private static final List<Inclusion> INCLUSIONS = List.of(Inclusion.values());
@@ -35,6 +37,7 @@ public final class JsonCodec<T> implements ValueCodec<T> {
   private final ClassCatalog catalog;
   private final ClassCheck classCheck;
   private final QueryValues queryValues;
+  private final TypedOperands operands;
   private final @Nullable RecordDecoder<T> recordDecoder;
   private final EncodingVerifier verifier;
 
@@ -58,6 +61,7 @@ public final class JsonCodec<T> implements ValueCodec<T> {
     this.classCheck = new ClassCheck(type, catalog);
     this.binding = binding.withBeanCheck(catalog::checkReadable);
     this.queryValues = new QueryValues(type, binding, catalog);
+    this.operands = new TypedOperands(type, this.binding, catalog);
     this.recordDecoder = RecordDecoder.tryCreate(type, inspector);
     this.hasCustomGetter = recordDecoder != null && catalog.hasCustomGetter(type);
     this.verifier = new EncodingVerifier(type, inspector, binding::writeProperty);
@@ -65,6 +69,10 @@ public final class JsonCodec<T> implements ValueCodec<T> {
 
   public QueryValues getQueryValues() {
     return queryValues;
+  }
+
+  public TypedOperands getOperands() {
+    return operands;
   }
 
   /**
@@ -139,33 +147,33 @@ public final class JsonCodec<T> implements ValueCodec<T> {
     return value;
   }
 
+  /**
+   * Returns a row that decodes to {@code value}. It has the {@link ImpliedMembers}, and those of a
+   * wider {@link Inclusion} if it needs them for that.
+   */
   @Override
   public byte[] encode(T value) throws IOException {
-    return encodeRow(NO_KEY, null, value, () -> IndexCatalog.EMPTY);
+    return isTreeTable ? binding.writeValue(value, Inclusion.CONFIGURED) : encodeRow(null, value);
   }
 
   @Override
   public byte[] encodeUpdate(byte[] previousBytes, T value) throws IOException {
-    return encodeRow(NO_KEY, previousBytes, value, () -> IndexCatalog.EMPTY);
+    return encodeRow(new RowMerger(this, binding, catalog, previousBytes), value);
   }
 
   /**
-   * Returns a row for {@code key} that a read accepts and decodes to {@code value}. If the mapper
-   * omits a member that the row needs for that, the row has the members of a wider {@link
-   * Inclusion}.
-   *
-   * @param previousBytes the row to merge into, or null to replace it
+   * Like {@link #encodeUpdate}, but fails if an index misses the result because of a member that
+   * stays as another writer stored it.
    */
-  public byte[] encodeRow(
-      byte[] key, byte @Nullable [] previousBytes, T value, CatalogSource source)
+  public byte[] mergeRow(byte[] key, byte[] previousBytes, T value, CatalogSource indexes)
       throws IOException {
-    if (isTreeTable && previousBytes == null) {
-      return binding.writeValue(value, Inclusion.CONFIGURED);
-    }
+    byte[] bytes = encodeUpdate(previousBytes, value);
+    decodeOwnRow(key, bytes, indexes);
+    return bytes;
+  }
+
+  private byte[] encodeRow(@Nullable RowMerger merger, T value) throws IOException {
     classCheck.checkWritable();
-    WriteIndexes indexes = new WriteIndexes(source);
-    RowMerger merger =
-        previousBytes == null ? null : new RowMerger(this, binding, catalog, previousBytes);
     IOException failure = null;
     for (Inclusion inclusion : INCLUSIONS) {
       try {
@@ -173,15 +181,18 @@ public final class JsonCodec<T> implements ValueCodec<T> {
             merger != null
                 ? merger.mergeValue(value, inclusion)
                 : binding.writeValue(value, inclusion);
-        Difference difference = compareRow(key, bytes, value, indexes);
+        Difference difference = compareRow(bytes, value);
         if (difference != null && merger != null) {
           bytes = merger.addAlteredDefaults(bytes, value, inclusion);
-          difference = compareRow(key, bytes, value, indexes);
+          difference = compareRow(bytes, value);
         }
         if (difference != null) {
           failure = difference.toException();
-        } else if (inclusion != Inclusion.CONFIGURED || !indexes.isIncomplete()) {
-          return bytes; // While the indexes are unknown, any omitted member may be indexed.
+          continue;
+        }
+        byte[] completed = addImpliedMembers(bytes, value, merger != null, inclusion);
+        if (completed != null) {
+          return completed;
         }
       } catch (IOException e) {
         failure = failure != null ? failure : e;
@@ -190,14 +201,38 @@ public final class JsonCodec<T> implements ValueCodec<T> {
     throw requireNonNull(failure);
   }
 
-  private @Nullable Difference compareRow(byte[] key, byte[] bytes, T value, CatalogSource indexes)
-      throws IOException {
-    T decoded;
+  /** Returns null if only a wider inclusion ensures that a merge stores every changed member. */
+  private byte @Nullable [] addImpliedMembers(
+      byte[] bytes, T value, boolean isMerged, Inclusion inclusion) throws IOException {
+    boolean isConfigured = inclusion == Inclusion.CONFIGURED;
+    ImpliedMembers members = ImpliedMembers.createForRow(binding, catalog);
+    if (isConfigured
+        && !members.hasOmittedMember(
+            value, isMerged ? binding.writeValue(value, inclusion) : bytes)) {
+      return bytes;
+    }
+    // A merge may store the elements of a set in another order than value has.
+    byte[] completed = members.completeRow(bytes, isMerged ? decode(bytes) : value);
+    if (isConfigured && !members.isAligned()) {
+      return null;
+    }
+    Difference difference = Arrays.equals(completed, bytes) ? null : compareRow(completed, value);
+    if (difference != null) {
+      throw difference.toException();
+    }
+    return completed;
+  }
+
+  private @Nullable Difference compareRow(byte[] bytes, T value) throws IOException {
+    T decoded = decodeOwnRow(NO_KEY, bytes, () -> IndexCatalog.EMPTY);
+    return ValueComparison.findDifference(value, decoded, binding, catalog);
+  }
+
+  private T decodeOwnRow(byte[] key, byte[] bytes, CatalogSource indexes) throws IOException {
     try {
-      decoded = decodeRow(key, bytes, indexes);
+      return decodeRow(key, bytes, indexes);
     } catch (IOException e) {
       throw new IOException("a read of this table would refuse the row: " + e.getMessage(), e);
     }
-    return ValueComparison.findDifference(value, decoded, binding, catalog);
   }
 }

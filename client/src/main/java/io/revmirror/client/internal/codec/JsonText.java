@@ -8,10 +8,12 @@ import com.fasterxml.jackson.core.StreamReadFeature;
 import io.revmirror.client.internal.codec.JsonTree.ArrayTree;
 import io.revmirror.client.internal.codec.JsonTree.ObjectTree;
 import io.revmirror.client.internal.codec.JsonTree.Scalar;
+import io.revmirror.engine.extract.ImpliedMarker;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +40,7 @@ final class JsonText {
   static JsonTree parseTree(byte[] json, Map<String, Object> sources) throws IOException {
     try (JsonParser parser = FACTORY.createParser(json)) {
       parser.nextToken();
-      return readValue(parser, sources);
+      return readValue(parser, json, sources);
     }
   }
 
@@ -50,7 +52,7 @@ final class JsonText {
     return output.toByteArray();
   }
 
-  private static JsonTree readValue(JsonParser parser, Map<String, Object> sources)
+  private static JsonTree readValue(JsonParser parser, byte[] json, Map<String, Object> sources)
       throws IOException {
     JsonToken token = parser.currentToken();
     if (!token.isStructStart()) {
@@ -62,15 +64,20 @@ final class JsonText {
             : sources.get(parser.getParsingContext().pathAsPointer().toString());
     if (token == JsonToken.START_OBJECT) {
       Map<String, JsonTree> members = new LinkedHashMap<>();
+      Set<String> impliedNames = new HashSet<>();
       for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
         parser.nextToken();
-        members.put(name, readValue(parser, sources));
+        if (ImpliedMarker.isMarked(json, (int) parser.currentTokenLocation().getByteOffset())) {
+          impliedNames.add(name);
+        }
+        members.put(name, readValue(parser, json, sources));
       }
-      return new ObjectTree(members, source == null ? Object.class : source.getClass());
+      return new ObjectTree(
+          members, source == null ? Object.class : source.getClass(), impliedNames);
     }
     List<JsonTree> elements = new ArrayList<>();
     while (parser.nextToken() != JsonToken.END_ARRAY) {
-      elements.add(readValue(parser, sources));
+      elements.add(readValue(parser, json, sources));
     }
     boolean isUnordered = source instanceof Set && !(source instanceof SequencedSet);
     return new ArrayTree(isUnordered ? sortElements(elements) : elements);
@@ -100,6 +107,9 @@ final class JsonText {
         generator.writeStartObject();
         for (Map.Entry<String, JsonTree> member : object.members().entrySet()) {
           generator.writeFieldName(member.getKey());
+          if (object.impliedNames().contains(member.getKey())) {
+            generator.writeRaw(ImpliedMarker.TEXT);
+          }
           writeValue(member.getValue(), generator);
         }
         generator.writeEndObject();

@@ -3,6 +3,7 @@ package io.revmirror.client.internal.codec;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** A JSON value that keeps the order of members and the exact text of numbers. */
@@ -105,13 +106,15 @@ sealed interface JsonTree {
    * A JSON object.
    *
    * @param sourceClass the class that it was encoded from, or {@code Object}; ignored by equality
+   * @param impliedNames the members that have the {@code ImpliedMarker}; ignored by equality
    */
-  record ObjectTree(Map<String, JsonTree> members, Class<?> sourceClass) implements JsonTree {
+  record ObjectTree(Map<String, JsonTree> members, Class<?> sourceClass, Set<String> impliedNames)
+      implements JsonTree {
     private static final List<Class<?>> UNORDERED_MAP_CLASSES =
         List.of(HashMap.class, ConcurrentHashMap.class, Map.of().getClass());
 
     ObjectTree(Map<String, JsonTree> members) {
-      this(members, Object.class);
+      this(members, Object.class, Set.of());
     }
 
     boolean isMap() {

@@ -116,7 +116,7 @@ class QueryConversionTest {
     assertThatThrownBy(
             () ->
                 DefaultTable.from(Table.ofJson("", Event.class))
-                    .encodeValue(KEY, null, new Event(Instant.MAX), () -> IndexCatalog.EMPTY))
+                    .encodeValue(KEY, new Event(Instant.MAX)))
         .isInstanceOf(RejectedException.class)
         .hasMessageContaining("0000 to 9999");
   }
@@ -126,8 +126,7 @@ class QueryConversionTest {
     assertThatThrownBy(
             () ->
                 DefaultTable.from(Table.ofJson("", FormattedEvent.class))
-                    .encodeValue(
-                        KEY, null, new FormattedEvent(NOON, NOON), () -> IndexCatalog.EMPTY))
+                    .encodeValue(KEY, new FormattedEvent(NOON, NOON)))
         .isInstanceOf(RejectedException.class)
         .hasMessageContaining("@JsonFormat");
   }
@@ -197,8 +196,7 @@ class QueryConversionTest {
       throws IOException {
     JsonNode node =
         new ObjectMapper()
-            .readTree(
-                DefaultTable.from(table).encodeValue(KEY, null, value, () -> IndexCatalog.EMPTY))
+            .readTree(DefaultTable.from(table).encodeValue(KEY, value))
             .requiredAt(pointer);
     return node.isTextual() ? node.textValue() : Long.valueOf(node.longValue());
   }

@@ -6,13 +6,11 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
-import io.revmirror.client.internal.Failures;
 import io.revmirror.engine.model.FieldType;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
-import io.revmirror.protocol.ErrorCode;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
@@ -97,13 +95,13 @@ class ApplicationCodeTest {
   @Test
   void refusesAndRepairsARowWhoseOmittedComputedMemberHasAValueNow() throws IOException {
     Lease lease = new Lease(CLOCK_SECONDS.get() + 1000);
-    String stored = encodeRow(null, lease, createIndex("/state"));
+    String stored = encodeRow(lease);
     assertThat(stored).doesNotContain("state");
     CLOCK_SECONDS.addAndGet(1000);
 
     assertThatThrownBy(() -> decodeRow(Lease.class, stored, "/state"))
         .hasMessageContainingAll("member /state ", "replace the row", "table of JsonNode");
-    String repaired = encodeRow(null, lease, createIndex("/state"));
+    String repaired = encodeRow(lease);
     assertThat(repaired).contains("'state':'expired'");
     assertThat(decodeRow(Lease.class, repaired, "/state")).isEqualTo(lease);
   }
@@ -116,8 +114,7 @@ class ApplicationCodeTest {
       }
     }
     record Book(List<Contact> items) {}
-    assertThatThrownBy(() -> encodeRow(null, new Contact("Ann"), createIndex("/email")))
-        .hasMessageStartingWith("field /email ");
+    assertThatThrownBy(() -> encodeRow(new Contact("Ann"))).hasMessageStartingWith("field /email ");
     assertRefusedIfIndexed(Contact.class, "{'email':'Ann'}", "{'email':'ann'}", "/email");
     assertRefusedIfIndexed(
         Book.class, "{'items':[{'email':'Ann'}]}", "{'items':[{'email':'ann'}]}", "/items/email");
@@ -144,32 +141,6 @@ class ApplicationCodeTest {
 
   private static final AtomicLong CLOCK_SECONDS = new AtomicLong(1_800_000_000L);
 
-  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-  record Device(String owner, boolean active, int level) {}
-
-  @Test
-  void storesAnOmittedMemberThatAnIndexReads() throws IOException {
-    Device inactive = new Device("a", false, 0);
-    CatalogSource indexes = createIndex("/active");
-    assertThat(encodeRow(null, inactive, indexes))
-        .isEqualTo("{'owner':'a','active':false,'level':0}");
-    for (String stored :
-        List.of("{'owner':'a','active':true}", "{'owner':'a','active':true,'x':1}")) {
-      assertThat(encodeRow(stored, inactive, indexes)).isEqualTo(stored.replace("true", "false"));
-    }
-    assertThat(encodeRow(null, inactive, createIndex("/owner"))).isEqualTo("{'owner':'a'}");
-  }
-
-  @Test
-  void storesOmittedMembersWhileTheIndexesAreUnavailable() throws IOException {
-    CatalogSource unavailable =
-        () -> {
-          throw Failures.fromCode(ErrorCode.STALE, "the mirror is loading");
-        };
-    assertThat(encodeRow(null, new Device("a", false, 0), unavailable))
-        .isEqualTo("{'owner':'a','active':false,'level':0}");
-  }
-
   private void assertRefusedIfIndexed(Class<?> type, String json, String exactJson, String pointer)
       throws IOException {
     assertThat(decodeRow(type, json, "/other")).isNotNull();
@@ -188,10 +159,9 @@ class ApplicationCodeTest {
   }
 
   @SuppressWarnings("unchecked") // The codec is used only for value.
-  private String encodeRow(String stored, Object value, CatalogSource indexes) throws IOException {
+  private String encodeRow(Object value) throws IOException {
     JsonCodec<Object> codec = TestCodecs.createCodec(version, (Class<Object>) value.getClass());
-    return TestCodecs.toSingleQuoted(
-        codec.encodeRow(KEY, stored == null ? null : TestCodecs.toJson(stored), value, indexes));
+    return TestCodecs.toSingleQuoted(codec.encode(value));
   }
 
   private static CatalogSource createIndex(String pointer) {

@@ -1,5 +1,6 @@
 package io.revmirror.client.internal.codec;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.revmirror.client.internal.codec.jackson2.Jackson2Binding;
 import io.revmirror.engine.model.IndexCatalog;
 import java.io.File;
@@ -43,6 +44,9 @@ final class CodecCost {
   record TaggedRecord(String owner, List<String> tags) {}
 
   record GrantSet(Set<GrantRecord> grants) {}
+
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  record SparseRecord(String owner, long expiresAt, boolean active) {}
 
   static final class GrantBean {
     public String owner;
@@ -98,6 +102,7 @@ final class CodecCost {
     addOperations(
         operations, TaggedRecord.class, "{'owner':'owner-12345','tags':['red','green','blue']}");
     addOperations(operations, GrantBean.class, ROW);
+    addOperations(operations, SparseRecord.class, "{'owner':'owner-12345'}");
     addOperations(
         operations,
         GrantSet.class,
@@ -147,9 +152,9 @@ final class CodecCost {
     CatalogSource indexes = () -> IndexCatalog.EMPTY;
     return switch (operation) {
       case "read" -> () -> codec.decodeRow(KEY, row, indexes);
-      case "replace" -> () -> codec.encodeRow(KEY, null, value, indexes);
-      case "merge" -> () -> codec.encodeRow(KEY, row, value, indexes);
-      default -> () -> codec.encodeRow(KEY, extendedRow, value, indexes);
+      case "replace" -> () -> codec.encode(value);
+      case "merge" -> () -> codec.mergeRow(KEY, row, value, indexes);
+      default -> () -> codec.mergeRow(KEY, extendedRow, value, indexes);
     };
   }
 

@@ -1,7 +1,6 @@
 package io.revmirror.client.internal.codec;
 
 import static io.revmirror.client.internal.codec.TestCodecs.readRow;
-import static io.revmirror.client.internal.codec.TestCodecs.toJson;
 import static io.revmirror.client.internal.codec.TestCodecs.toSingleQuoted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -69,7 +68,6 @@ import io.revmirror.client.internal.codec.RoundTripClasses.UnmodifiableView;
 import io.revmirror.client.internal.codec.RoundTripClasses.UnwrappedGetter;
 import io.revmirror.client.internal.codec.RoundTripClasses.WriteOnly;
 import io.revmirror.client.internal.codec.jackson3.Jackson3Binding;
-import io.revmirror.engine.model.IndexCatalog;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.net.URI;
@@ -407,13 +405,9 @@ class RoundTripTest {
   }
 
   private String putValue(String stored, Object value) throws IOException {
-    return toSingleQuoted(
-        createCodec(value)
-            .encodeRow(
-                new byte[] {'k'},
-                stored == null ? null : toJson(stored),
-                value,
-                () -> IndexCatalog.EMPTY));
+    return stored == null
+        ? toSingleQuoted(createCodec(value).encode(value))
+        : TestCodecs.mergeRow(createCodec(value), stored, value);
   }
 
   @SuppressWarnings("unchecked") // The codec is used only for value.

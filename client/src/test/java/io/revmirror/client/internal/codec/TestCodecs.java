@@ -39,7 +39,7 @@ final class TestCodecs {
 
   static <T> String mergeRow(JsonCodec<T> codec, String stored, T value) throws IOException {
     return toSingleQuoted(
-        codec.encodeRow(new byte[] {'k'}, toJson(stored), value, () -> IndexCatalog.EMPTY));
+        codec.mergeRow(new byte[] {'k'}, toJson(stored), value, () -> IndexCatalog.EMPTY));
   }
 
   /** Reads {@code stored}, applies {@code edit} to the value, and merges it. */

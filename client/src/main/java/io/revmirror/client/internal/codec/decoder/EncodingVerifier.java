@@ -101,7 +101,7 @@ public final class EncodingVerifier {
           createBeanCheck(new BeanType(scalar, List.of(), false, null, Map.of()), member);
       case ScalarType(Class<?> scalar) when !isCustom ->
           ScalarChecks.createCoercionCheck(methodType(scalar).wrap().returnType());
-      case WrapperType(Type content) when !isCustom && !content.equals(type) ->
+      case WrapperType(Type content, _) when !isCustom && !content.equals(type) ->
           createCheck(content, member, writer);
       case MapType map when !isCustom -> createMapCheck(map, member, writer);
       case BeanType bean when !isCustom -> createBeanCheck(bean, member);

@@ -26,7 +26,7 @@ public sealed interface TypeDescription {
   record ScalarType(Class<?> rawClass) implements TypeDescription {}
 
   /** A collection, an array, a reference, or a class that is written as its {@code @JsonValue}. */
-  record WrapperType(Type contentType) implements TypeDescription {}
+  record WrapperType(Type contentType, boolean isArray) implements TypeDescription {}
 
   record MapType(Type keyType, Type valueType) implements TypeDescription {}
 
@@ -37,7 +37,14 @@ public sealed interface TypeDescription {
       boolean ignoresCase,
       JsonTypeInfo.@Nullable Value typeInfo,
       Map<String, Class<?>> subtypes)
-      implements TypeDescription {}
+      implements TypeDescription {
+    /** Returns the type information of a value of {@code parent}, or null if it has no type id. */
+    public JsonTypeInfo.@Nullable Value findTypeInfo(@Nullable Member parent) {
+      JsonTypeInfo.Value info =
+          parent != null && parent.typeInfo() != null ? parent.typeInfo() : typeInfo;
+      return info == null || info.getIdType() == JsonTypeInfo.Id.NONE ? null : info;
+    }
+  }
 
   /**
    * A property.

@@ -109,8 +109,8 @@ public final class Jackson2Binding<T> implements JsonBinding<T> {
   }
 
   @Override
-  public @Nullable Object readValue(byte[] json, Class<?> type) throws IOException {
-    return reader.forType(type).readValue(json);
+  public @Nullable Object readValue(byte[] json, Type type) throws IOException {
+    return reader.forType(mapper.constructType(type)).readValue(json);
   }
 
   @Override

@@ -111,8 +111,8 @@ public final class Jackson3Binding<T> implements JsonBinding<T> {
   }
 
   @Override
-  public @Nullable Object readValue(byte[] json, Class<?> type) throws IOException {
-    return callMapper(() -> reader.forType(type).<Object>readValue(json));
+  public @Nullable Object readValue(byte[] json, Type type) throws IOException {
+    return callMapper(() -> reader.forType(mapper.constructType(type)).<Object>readValue(json));
   }
 
   @Override

@@ -29,7 +29,7 @@ record Jackson3Types(DeserializationConfig config) {
     if (type.getContentType() != null && rawClass != byte[].class) {
       return type.isMapLikeType()
           ? new TypeDescription.MapType(type.getKeyType(), type.getContentType())
-          : new TypeDescription.WrapperType(type.getContentType());
+          : new TypeDescription.WrapperType(type.getContentType(), !type.isReferenceType());
     }
     if (TypeDescription.isScalar(rawClass)) {
       return new TypeDescription.ScalarType(rawClass);
@@ -39,7 +39,8 @@ record Jackson3Types(DeserializationConfig config) {
         introspector.introspectForDeserialization(
             type, introspector.introspectClassAnnotations(type));
     if (bean.findJsonValueAccessor() != null) {
-      return new TypeDescription.WrapperType(bean.findJsonValueAccessor().getType());
+      return new TypeDescription.WrapperType(
+          bean.findJsonValueAccessor().getType(), /* isArray= */ false);
     }
     AnnotationIntrospector annotations = config.getAnnotationIntrospector();
     JsonFormat.Value format = annotations.findFormat(config, bean.getClassInfo());
