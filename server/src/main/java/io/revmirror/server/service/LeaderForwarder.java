@@ -38,6 +38,10 @@ import java.util.function.Consumer;
  *
  * <p>The token also carries the caller's deadline to the leader's clock. It was issued before the
  * sender received it, so the converted deadline is never late.
+ *
+ * <p>Monotonic clocks of different nodes are unrelated, so a token pairs a term only with the clock
+ * of that term's leader. A deposed leader of 0.6.0 can break that rule, so a sender also returns a
+ * token only to the node that issued it, and a leader refuses one that is ahead of its clock.
  */
 final class LeaderForwarder {
   private static final long FAILOVER_TIMEOUT_NANOS = SECONDS.toNanos(2);
@@ -56,13 +60,16 @@ final class LeaderForwarder {
   /** Monotonic clocks may differ in rate by 2.5%. */
   private static final int DRIFT_DIVISOR = 40;
 
-  private record ReceivedToken(Token token, long receiptNanos) {}
+  private record ReceivedToken(Token token, int issuerId, long receiptNanos) {
+    /** No leader accepts it. */
+    static final ReceivedToken NONE = new ReceivedToken(new Token(0, 0), 0, 0);
+  }
 
   private final RaftHandle raft;
   private final NodeContext context;
   private final EventLoop loop;
   private final RpcConnectionCache connections;
-  private volatile ReceivedToken latestToken = new ReceivedToken(new Token(0, 0), 0);
+  private volatile ReceivedToken latestToken = ReceivedToken.NONE;
   private final MemoryBudget connectionWindow;
   private volatile LeaderHandler handler =
       (_, _) ->
@@ -106,29 +113,30 @@ final class LeaderForwarder {
   void handleForwarded(ForwardedPayload request, Consumer<Message> receiver) {
     Topology topology = raft.getTopology();
     Token token = request.token();
-    Token newToken = new Token(topology.term(), context.getNanoTime());
+    Token newToken = createToken(topology);
+    long ageNanos = newToken.issueNanos() - token.issueNanos();
     if (topology.leaderId() != context.getNodeId()) {
       receiver.accept(
           new Failure(ErrorCode.NOT_LEADER, "node " + context.getNodeId() + " is not the leader"));
-    } else if (token.term() != newToken.term()
-        || newToken.issueNanos() - token.issueNanos() > TOKEN_NANOS) {
+    } else if (token.term() != newToken.term() || ageNanos < 0 || ageNanos > TOKEN_NANOS) {
       receiver.accept(new ForwardedPayload(new byte[0], newToken, true));
     } else {
       FailureReplies.sendWhenDone(
           CompletableFuture.completedFuture(request.bytes())
               .thenCompose(bytes -> handler.executeRequest(bytes, () -> checkDeadline(request)))
-              .thenApply(reply -> new ForwardedPayload(reply, createToken(), false)),
+              .thenApply(reply -> new ForwardedPayload(reply, createToken(topology), false)),
           reply ->
               receiver.accept(
                   // An old token makes the deadline early, so the sender may have time left.
                   reply instanceof Failure failure && failure.code() == ErrorCode.TIMEOUT
-                      ? new ForwardedPayload(new byte[0], createToken(), true)
+                      ? new ForwardedPayload(new byte[0], createToken(topology), true)
                       : reply));
     }
   }
 
-  private Token createToken() {
-    return new Token(raft.getTopology().term(), context.getNanoTime());
+  /** {@code topology} names this node as the leader. It may have ceased to be current. */
+  private Token createToken(Topology topology) {
+    return new Token(topology.term(), context.getNanoTime());
   }
 
   private void checkDeadline(ForwardedPayload request) {
@@ -161,16 +169,20 @@ final class LeaderForwarder {
       } else if (leader == null) {
         scheduleRetry("no leader is known");
       } else if (leader.id() == context.getNodeId()) {
-        Token token = new Token(topology.term(), context.getNanoTime());
-        handleForwarded(createPayload(new ReceivedToken(token, token.issueNanos())), this::onReply);
+        Token token = createToken(topology);
+        handleForwarded(
+            createPayload(new ReceivedToken(token, leader.id(), token.issueNanos())),
+            reply -> onReply(leader.id(), reply));
       } else {
-        ForwardedPayload payload = createPayload(latestToken);
+        ReceivedToken latest = latestToken;
+        ForwardedPayload payload =
+            createPayload(latest.issuerId() == leader.id() ? latest : ReceivedToken.NONE);
         long expiryNanos =
             context.getNanoTime() + TOKEN_NANOS + Procedure.TIMEOUT_NANOS + CLOCK_DRIFT_NANOS;
         DiskTasks.handleResult(
             connections.call(leader.endpoint(), payload, CALL_TIMEOUT_NANOS),
             loop,
-            this::onReply,
+            reply -> onReply(leader.id(), reply),
             exception ->
                 onNoReply(RpcException.from(exception), payload.token().term(), expiryNanos));
       }
@@ -185,9 +197,9 @@ final class LeaderForwarder {
           Math.max(1, timeoutNanos - timeoutNanos / DRIFT_DIVISOR));
     }
 
-    void onReply(Message reply) {
+    void onReply(int senderId, Message reply) {
       switch (reply) {
-        case ForwardedPayload payload -> onPayload(payload);
+        case ForwardedPayload payload -> onPayload(senderId, payload);
         case Failure failure when failure.code() == ErrorCode.NOT_LEADER ->
             scheduleRetry(failure.message());
         case Failure failure -> failCall(failure.code(), failure.message());
@@ -196,8 +208,8 @@ final class LeaderForwarder {
       }
     }
 
-    void onPayload(ForwardedPayload reply) {
-      latestToken = new ReceivedToken(reply.token(), context.getNanoTime());
+    void onPayload(int senderId, ForwardedPayload reply) {
+      latestToken = new ReceivedToken(reply.token(), senderId, context.getNanoTime());
       if (!reply.isTokenExpired()) {
         result.complete(reply.bytes());
       } else if (context.getNanoTime() - startNanos < CALL_TIMEOUT_NANOS) {

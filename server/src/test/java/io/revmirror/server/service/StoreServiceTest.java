@@ -100,6 +100,37 @@ class StoreServiceTest {
   }
 
   @Test
+  void tokenThatIsAheadOfTheClockOfTheLeaderIsRefused() {
+    Token token = deliverToLeader(new Token(0, 0)).token();
+
+    Token foreignToken = new Token(token.term(), token.issueNanos() + TIMEOUT.toNanos());
+
+    assertThat(deliverToLeader(foreignToken).isTokenExpired()).isTrue();
+  }
+
+  @Test
+  void deposedLeaderIssuesNoTokenOfALaterTerm() {
+    StoreService deposed = cluster.getNode(leaderId).getService().join();
+    CompletableFuture<byte[]> response = new CompletableFuture<>();
+    deposed.setLeaderHandler((_, _) -> response);
+    CompletableFuture<Object> reply = new CompletableFuture<>();
+    long term = deposed.getTopology().term();
+    deposed
+        .getForwarder()
+        .handleForwarded(
+            new ForwardedPayload(new byte[1], deliverToLeader(new Token(0, 0)).token(), false),
+            reply::complete);
+    try (AdminClient admin = AdminClient.create(cluster.getEndpoints(), null)) {
+      admin.transferLeadership(follower.getNodeId(), TIMEOUT).join();
+    }
+    await().atMost(TIMEOUT).until(() -> deposed.getTopology().term() > term);
+
+    response.complete(new byte[1]);
+
+    assertThat(((ForwardedPayload) reply.join()).token().term()).isEqualTo(term);
+  }
+
+  @Test
   void canceledRequestIsNotForwarded() {
     assertFails(follower.callLeader(-1, new byte[1], TIMEOUT, () -> true), ErrorCode.TIMEOUT);
   }
