@@ -13,16 +13,21 @@ import io.revmirror.client.StoreClient;
 import io.revmirror.client.Table;
 import io.revmirror.client.TransactionOptions;
 import io.revmirror.client.admin.AdminClient;
+import io.revmirror.etcd.api.EncodedTxnResponse;
 import io.revmirror.etcd.api.KeyValue;
 import io.revmirror.etcd.api.LeaseGrantRequest;
 import io.revmirror.etcd.api.LeaseKeepAliveResponse;
 import io.revmirror.etcd.api.LeaseRevokeRequest;
+import io.revmirror.etcd.api.LockGrpc;
+import io.revmirror.etcd.api.LockRequest;
 import io.revmirror.etcd.api.PutRequest;
 import io.revmirror.etcd.api.RangeRequest;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.server.service.StoreService;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -54,6 +59,32 @@ class EtcdLeaseTest extends ThreeNodeFixture {
       assertThat(mirror.read(view -> view.find(ROWS.selectAll())).value())
           .map(Row::key)
           .containsExactly("locks/taken");
+    }
+  }
+
+  @Test
+  void lockIsNotRefusedAfterItsKeyWasWritten() {
+    int leaderId = cluster.getStore().waitUntilReady();
+    CompletableFuture<byte[]> keyWrite = new CompletableFuture<>();
+    CompletableFuture<byte[]> reply = new CompletableFuture<>();
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      StoreService store = cluster.getStore().getNode(nodeId).getService().join();
+      store.setLeaderHandler(
+          (request, _) -> {
+            keyWrite.complete(request);
+            return reply;
+          });
+    }
+    try (EtcdConnection connection = new EtcdConnection(cluster.getAddress(leaderId))) {
+      var lock =
+          LockGrpc.newFutureStub(connection.getChannel())
+              .lock(LockRequest.newBuilder().setName(toBytes("job")).setLease(1).build());
+      assertThat(keyWrite).succeedsWithin(TIMEOUT);
+      IntStream.of(1, 2, 3).filter(nodeId -> nodeId != leaderId).forEach(cluster::stopNode);
+
+      reply.complete(EncodedTxnResponse.newBuilder().setSucceeded(true).build().toByteArray());
+
+      assertThatThrownBy(lock::get).hasMessageContaining("possibly due to previous leader failure");
     }
   }
 

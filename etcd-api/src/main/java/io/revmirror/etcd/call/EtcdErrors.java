@@ -62,6 +62,17 @@ public final class EtcdErrors {
     }
   }
 
+  /**
+   * Returns the error of a call that has applied a write and then failed with {@code status}. A
+   * client takes a refusal to mean that nothing was applied.
+   */
+  static Status replaceRefusal(Status status) {
+    return switch (status.getCode()) {
+      case ABORTED, CANCELLED, DEADLINE_EXCEEDED, INTERNAL, UNAUTHENTICATED -> status;
+      default -> OUTCOME_UNKNOWN;
+    };
+  }
+
   /** Names no index to an identity with key prefixes, which may be unable to read it. */
   public static Status fromException(Throwable exception, Identity identity) {
     Status status = fromException(exception);

@@ -43,6 +43,7 @@ public final class Http2Call {
   private final WriteGate.Arrival arrival;
   private final ReadProgress progress;
   private boolean isFlushScheduled;
+  private volatile boolean hasAppliedWrite;
 
   /** Call it while {@code channel} handles the request headers of {@code call}. */
   Http2Call(ServerCall<?, ?> call, Channel channel) {
@@ -66,6 +67,15 @@ public final class Http2Call {
   /** See {@link WriteGate#admitWrite}. Call it from the service method. */
   public CompletableFuture<WriteAdmission> admitWrite() {
     return gate.admitWrite(arrival, Context.current());
+  }
+
+  /** Records that the leader has applied a write of this call, whose response is yet to be sent. */
+  public void recordAppliedWrite() {
+    hasAppliedWrite = true;
+  }
+
+  boolean hasAppliedWrite() {
+    return hasAppliedWrite;
   }
 
   /** Call it from the service method, if the responses are sent with {@link #sendMessages}. */

@@ -71,7 +71,9 @@ public final class UnaryResponder {
                 if (status.getCode() == Status.Code.PERMISSION_DENIED) {
                   caller.onDenied().run();
                 }
-                call.onError(status.asRuntimeException());
+                call.onError(
+                    (transport.hasAppliedWrite() ? EtcdErrors.replaceRefusal(status) : status)
+                        .asRuntimeException());
                 return;
               }
               UnsentResponse unsent =

@@ -108,6 +108,7 @@ final class LeaderWrites {
             .whenComplete(
                 (_, error) -> {
                   if (error == null) {
+                    call.recordAppliedWrite();
                     lastReachedLeaderId = store.getTopology().leaderId();
                   } else if (isForwardingBlockedByExpiry(error)) {
                     call.closeConnection(); // gRPC selects another endpoint only after GOAWAY.

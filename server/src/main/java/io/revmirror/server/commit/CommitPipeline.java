@@ -32,6 +32,7 @@ import io.revmirror.server.session.PendingSessions;
 import io.revmirror.server.state.BatchMark;
 import io.revmirror.server.state.ReplicatedState;
 import io.revmirror.server.stream.History;
+import io.revmirror.server.validation.CommitDraft;
 import io.revmirror.server.validation.CommitException;
 import io.revmirror.server.validation.PendingState;
 import io.revmirror.server.validation.PreparedWrites;
@@ -224,7 +225,12 @@ public final class CommitPipeline {
 
   /** Puts {@code mark} on the next batch. The future gives a revision that the mark covers. */
   public CompletableFuture<Long> proposeMark(BatchMark mark) {
-    return changeOpenBatch(() -> batcher.raiseMark(mark));
+    Procedure<Long> procedure =
+        draft -> {
+          batcher.raiseMark(mark);
+          return draft.getRevision();
+        };
+    return submitProcedure(ADMIN_CLIENT_ID, 0, procedure).thenApply(ProcedureResult::value);
   }
 
   /**
@@ -244,11 +250,21 @@ public final class CommitPipeline {
 
   /** Raises {@link ReplicatedState#getCompactRevision}. The future gives the current revision. */
   public CompletableFuture<Long> proposeCompactRevision(long revision, Runnable admissionCheck) {
-    return changeOpenBatch(
-        () -> {
-          admissionCheck.run();
-          batcher.raiseCompactRevision(revision);
-        });
+    Procedure<Long> procedure =
+        new Procedure<>() {
+          @Override
+          public Long execute(CommitDraft draft) {
+            admissionCheck.run();
+            batcher.raiseCompactRevision(revision);
+            return draft.getRevision();
+          }
+
+          @Override
+          public boolean hasEffectWithoutCommit() {
+            return true;
+          }
+        };
+    return submitProcedure(ADMIN_CLIENT_ID, 0, procedure).thenApply(ProcedureResult::value);
   }
 
   /** Sends the replies that waited for {@code batch}. Call it right after the state applied it. */
@@ -333,14 +349,5 @@ public final class CommitPipeline {
       default ->
           throw new IllegalArgumentException(request.getClass() + " is not a commit message");
     }
-  }
-
-  private CompletableFuture<Long> changeOpenBatch(Runnable change) {
-    Procedure<Long> procedure =
-        draft -> {
-          change.run();
-          return draft.getRevision();
-        };
-    return submitProcedure(ADMIN_CLIENT_ID, 0, procedure).thenApply(ProcedureResult::value);
   }
 }

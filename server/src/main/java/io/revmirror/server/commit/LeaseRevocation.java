@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A rejected step is halved. A key that is rejected alone is skipped, so that it keeps no other
  * key alive, and the revocation fails once only such keys remain.
+ *
+ * <p>Safety: the first commit marks the lease as ending, and any leader then completes it. Every
+ * later failure is therefore reported as {@code OUTCOME_UNKNOWN}, never as a refusal.
  */
 final class LeaseRevocation {
   /** A lease with more keys, or whose keys do not fit a commit, ends in several commits. */
@@ -34,6 +37,7 @@ final class LeaseRevocation {
   private final Set<byte[]> skippedKeys = new TreeSet<>(Keys.ORDER);
   private int maxKeyCount = MAX_STEP_KEY_COUNT;
   private @Nullable Throwable skipCause;
+  private boolean hasCommitted;
 
   LeaseRevocation(
       Lease lease,
@@ -78,6 +82,7 @@ final class LeaseRevocation {
     } else if (keys.isEmpty()) {
       failRevocation(requireNonNull(skipCause));
     } else {
+      hasCommitted = true;
       maxKeyCount = Math.min(MAX_STEP_KEY_COUNT, maxKeyCount + Math.ceilDiv(maxKeyCount, 8));
       submitStep();
     }
@@ -103,6 +108,11 @@ final class LeaseRevocation {
   }
 
   private void failRevocation(Throwable cause) {
-    result.completeExceptionally(cause);
+    result.completeExceptionally(
+        hasCommitted
+            ? new CommitException(
+                ErrorCode.OUTCOME_UNKNOWN,
+                "the lease has begun to end, and the leader continues that: " + cause.getMessage())
+            : cause);
   }
 }

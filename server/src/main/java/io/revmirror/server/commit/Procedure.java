@@ -25,6 +25,11 @@ public interface Procedure<T> {
   /** Runs on the core loop, in the step that accepts the result. It throws to refuse that. */
   default void checkAdmission() {}
 
+  /** Returns whether it changes the replicated state also when its draft stays empty. */
+  default boolean hasEffectWithoutCommit() {
+    return false;
+  }
+
   /** Returns the author that its commit records. */
   default CommitAuthor getAuthor() {
     return CommitAuthor.STORE;

@@ -35,7 +35,7 @@ final class ProcedureCall<T> implements WriteOperation, BatchWaiter {
   private List<KeyRange> deletedRanges = List.of();
   private long evaluatedRevision;
   private Runnable completion = () -> {};
-  private boolean hasChanges;
+  private boolean hasEffect;
 
   ProcedureCall(
       long clientId,
@@ -127,12 +127,13 @@ final class ProcedureCall<T> implements WriteOperation, BatchWaiter {
 
   @Override
   public void onAbandoned(boolean wasProposed, Failure refusal) {
-    Failure failure = wasProposed && hasChanges ? DeferredReply.OUTCOME_UNKNOWN : refusal;
+    Failure failure = wasProposed && hasEffect ? DeferredReply.OUTCOME_UNKNOWN : refusal;
     future.completeExceptionally(new CommitException(failure));
   }
 
   private void completeAfterCommit(ChangeSet changes) {
-    hasChanges = !changes.isEmpty();
+    boolean hasChanges = !changes.isEmpty();
+    hasEffect = hasChanges || procedure.hasEffectWithoutCommit();
     long revision = pending.getRevision();
     long baseRevision = hasChanges ? revision - 1 : revision;
     ProcedureResult<T> result =

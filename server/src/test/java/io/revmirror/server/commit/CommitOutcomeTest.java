@@ -30,6 +30,19 @@ class CommitOutcomeTest {
   private final TestSession session = new TestSession(leader);
 
   @Test
+  void proposedCompactionIsUnknownAfterALeaderChange() {
+    session.beginTransaction().putRow("a", "1").expectCommit();
+    var compaction = leader.getPipeline().proposeCompactRevision(1, () -> {});
+    leader.advanceTime(Duration.ofMillis(1));
+
+    leader.changeLeader(1);
+
+    assertThat(leader.copyState().getCompactRevision()).isOne();
+    assertThat(((CommitException) compaction.exceptionNow()).getCode())
+        .isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+  }
+
+  @Test
   void resendIsAppliedOnce() {
     var increment =
         session.beginTransaction().addWrite(new Write.Increment(Keys.fromString("c"), "/n", 1));

@@ -9,7 +9,9 @@ import io.revmirror.engine.lease.LeaseTable;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.Lease;
 import io.revmirror.engine.model.StoredRow;
+import io.revmirror.protocol.ErrorCode;
 import io.revmirror.server.validation.CommitDraft;
+import io.revmirror.server.validation.CommitException;
 import io.revmirror.server.validation.WriteRestriction;
 import java.time.Duration;
 import java.util.OptionalLong;
@@ -19,6 +21,8 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LeaseTest {
   private static final long LEASE_ID = 7;
@@ -137,6 +141,42 @@ class LeaseTest {
 
     assertThat(renewLease()).isFalse();
     assertThatThrownBy(() -> putRows("b", 1, "")).hasMessageContaining("lease not found");
+    passSeconds(3);
+    assertThat(getRowCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void revocationIsNotRefusedAfterItsFirstCommit(boolean changesLeader) {
+    grantLease(600);
+    putRows("a", 5000, "");
+    Runnable deadlineCheck =
+        () -> {
+          if (getRowCount() < 5000) {
+            throw new CommitException(ErrorCode.TIMEOUT, "the deadline has passed");
+          }
+        };
+    CompletableFuture<Long> revocation =
+        leader
+            .getPipeline()
+            .getLeases()
+            .revokeLease(
+                new LeaseManager.LeaseCaller(
+                    -1, Lease.UNRESTRICTED_SCOPE_ID, CommitAuthor.STORE, deadlineCheck),
+                LEASE_ID);
+    while (getRowCount() == 5000) {
+      leader.advanceTime(Duration.ofMillis(10));
+      leader.commitNext();
+    }
+    if (changesLeader) {
+      leader.changeLeader(0);
+    }
+
+    assertThatThrownBy(() -> waitForResult(revocation))
+        .cause()
+        .isInstanceOfSatisfying(
+            CommitException.class,
+            e -> assertThat(e.getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN));
     passSeconds(3);
     assertThat(getRowCount()).isZero();
   }
