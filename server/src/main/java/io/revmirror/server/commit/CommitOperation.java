@@ -181,11 +181,12 @@ final class CommitOperation implements WriteOperation {
           replyAfterCommit(
               new Committed(context.pending.getRevision(), changes.countDeletedRows()));
       case Decision.Rejected(RuntimeException cause) -> {
-        Failure failure = requireCommitFailure(cause);
+        Failure failure = CommitException.fromEvaluation(cause).toFailure();
         context.sessions.fence(request.transactionId());
         replyAfterCommit(failure);
       }
-      case Decision.Refused(RuntimeException cause) -> refuse(requireCommitFailure(cause));
+      case Decision.Refused(CommitException cause) -> refuse(cause.toFailure());
+      case Decision.Refused(RuntimeException cause) -> throw cause;
       case Decision.Answered _ -> {}
       case Decision.Postponed reason -> {
         state = state.transitionTo(new CommitState.Queued());
@@ -242,13 +243,5 @@ final class CommitOperation implements WriteOperation {
   private ChangeSet validateWrites(PendingState base, @Nullable PreparedWrites current) {
     return new WriteValidator(base, context.maxCommitBytes)
         .validateWrites(request.guards(), request.writes(), current);
-  }
-
-  /** Any other exception is a defect, which no reply may hide. */
-  private static Failure requireCommitFailure(RuntimeException cause) {
-    if (cause instanceof CommitException rejection) {
-      return rejection.toFailure();
-    }
-    throw cause;
   }
 }

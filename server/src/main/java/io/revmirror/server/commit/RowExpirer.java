@@ -195,8 +195,10 @@ final class RowExpirer {
       switch (decision) {
         case Decision.Accepted _ -> onStepAccepted(requireNonNull(step));
         case Decision.Postponed _ -> {}
-        case Decision.Rejected(CommitException _) -> onStepRejected(requireNonNull(step));
-        case Decision.Rejected(RuntimeException cause) -> throw cause;
+        case Decision.Rejected(RuntimeException cause) -> {
+          var _ = CommitException.fromEvaluation(cause);
+          onStepRejected(requireNonNull(step));
+        }
         case Decision.Refused _, Decision.Answered _ ->
             throw new IllegalStateException("an expiry step cannot end with " + decision);
       }

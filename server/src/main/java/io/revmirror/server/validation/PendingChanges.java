@@ -26,8 +26,8 @@ final class PendingChanges implements RowReader {
   private final List<ChangeSet> commits = new ArrayList<>();
 
   private final List<ChangeSet> layeredCommits = new ArrayList<>();
-  private final IndexEntryOverlay entryOverlay = new IndexEntryOverlay();
-  private final RowOverlay rowOverlay;
+  private IndexEntryOverlay entryOverlay = new IndexEntryOverlay();
+  private RowOverlay rowOverlay;
   private final Supplier<RowReader> publishedRows;
   private final CostMeter meter;
 
@@ -67,6 +67,15 @@ final class PendingChanges implements RowReader {
     if (commit.layer() != null) {
       layeredCommits.add(commit);
     }
+  }
+
+  /** Empties the overlays. The next read that needs them merges the commits again. */
+  void resetOverlays() {
+    long baseRevision = revision - commits.size();
+    rowOverlay = new RowOverlay(this::applyLayers, baseRevision);
+    entryOverlay = new IndexEntryOverlay();
+    rowOverlayRevision = baseRevision;
+    entryOverlayRevision = baseRevision;
   }
 
   void discardThrough(long publishedRevision) {

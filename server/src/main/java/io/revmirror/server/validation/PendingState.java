@@ -235,6 +235,9 @@ public final class PendingState {
   /**
    * Returns the result of {@code reader}, the only scope in which rows and entry counts are
    * readable. It runs again if the engine expires its view, so it must have no side effect.
+   *
+   * <p>Safety: an exception leaves this state intact. All that a reader changes in it are the
+   * overlays, which are derived from the immutable commits, and are reset if it fails unexpectedly.
    */
   public <T> T readState(Supplier<T> reader) {
     if (dependencies != null) {
@@ -250,6 +253,11 @@ public final class PendingState {
         if (engine.getRevision() == openedView.getRevision()) {
           throw e;
         }
+      } catch (CommitException | CostLimitException e) {
+        throw e;
+      } catch (RuntimeException e) {
+        changes.resetOverlays();
+        throw e;
       } finally {
         view = null;
       }

@@ -2,7 +2,6 @@ package io.revmirror.server.validation;
 
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;
-import io.revmirror.engine.ViewExpiredException;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.Write;
@@ -63,7 +62,7 @@ public final class WritePreparer {
           view.getRevision(), view.getCatalog(), keys, keyHashes, readHashes, changes, costNanos);
     } catch (CostLimitException e) {
       return PreparedWrites.EXPENSIVE;
-    } catch (CommitException | ViewExpiredException e) {
+    } catch (RuntimeException _) {
       return null;
     }
   }
@@ -82,7 +81,7 @@ public final class WritePreparer {
       CostMeter meter = new CostMeter(CostMeter.MAX_INLINE_NANOS);
       try {
         rowSource.accept((key, value) -> SchemaRules.requireValidRow(schemas, key, value, meter));
-      } catch (CommitException | CostLimitException _) {
+      } catch (RuntimeException _) {
         // Only the evaluation at the head of the log decides.
       }
     }

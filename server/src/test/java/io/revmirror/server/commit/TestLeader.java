@@ -28,13 +28,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /** A commit pipeline over an in-memory log whose entries commit when the test says so. */
 final class TestLeader implements History, AutoCloseable {
   static final CommitConfig CONFIG = CommitConfig.DEFAULT.withConflictWindowBytes(1 << 20);
 
   private final ManualRuntime runtime = new ManualRuntime();
-  private final Engine engine = OffHeapEngine.createEmpty(1, 0);
+  private final Engine engine;
   private final ArrayDeque<ChangeBatch> proposed = new ArrayDeque<>();
   private final List<ChangeBatch> history = new ArrayList<>();
   private final List<BatchMark> marks = new ArrayList<>();
@@ -48,6 +49,11 @@ final class TestLeader implements History, AutoCloseable {
   private boolean isPublicationPaused;
 
   TestLeader(CommitConfig config) {
+    this(config, UnaryOperator.identity());
+  }
+
+  TestLeader(CommitConfig config, UnaryOperator<Engine> engineDecorator) {
+    engine = engineDecorator.apply(OffHeapEngine.createEmpty(1, 0));
     this.config = config;
     state = new ReplicatedState(engine, new byte[0], config.conflictWindowBytes());
     startTerm();
