@@ -45,6 +45,17 @@ public record RaftConfig(
         64L << 20);
   }
 
+  public RaftConfig withMaxCacheBytes(long bytes) {
+    return new RaftConfig(
+        nodeId,
+        configuredIds,
+        heartbeatIntervalNanos,
+        electionTimeoutNanos,
+        maxAppendBytes,
+        maxInFlightBytes,
+        bytes);
+  }
+
   private static void requireAtLeast(String name, long value, long minimum) {
     if (value < minimum) {
       throw new IllegalArgumentException(

@@ -1,6 +1,7 @@
 package io.revmirror.server;
 
 import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.runtime.MemoryLimits;
 import io.revmirror.raft.RaftConfig;
 import io.revmirror.server.commit.CommitConfig;
 import io.revmirror.server.consensus.NodeSettings;
@@ -65,7 +66,8 @@ public record NodeConfig(
         sortedMembers,
         StorageConfig.createDefault(dataDirectory),
         CommitConfig.DEFAULT,
-        RaftConfig.createDefault(nodeId, List.copyOf(sortedMembers.keySet())),
+        RaftConfig.createDefault(nodeId, List.copyOf(sortedMembers.keySet()))
+            .withMaxCacheBytes(MemoryLimits.OF_PROCESS.getLogCacheBytes()),
         Math.clamp(
             Runtime.getRuntime().availableProcessors() / 2, 1, MAX_DEFAULT_CLIENT_LOOP_COUNT),
         null,

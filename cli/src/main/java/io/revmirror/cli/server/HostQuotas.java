@@ -57,12 +57,7 @@ record HostQuotas(
     long segmentBytes =
         Math.min(
             storage.segmentBytes(), source.measureQuotas(0).diskBytes() / MIN_SEGMENTS_PER_QUOTA);
-    long windowBytes =
-        Math.min(config.commit().conflictWindowBytes(), Runtime.getRuntime().maxMemory() / 6);
-    return config
-        .withQuotaSource(source)
-        .withStorage(storage.withSegmentBytes((int) segmentBytes))
-        .withCommit(config.commit().withConflictWindowBytes(windowBytes));
+    return config.withQuotaSource(source).withStorage(storage.withSegmentBytes((int) segmentBytes));
   }
 
   @Override

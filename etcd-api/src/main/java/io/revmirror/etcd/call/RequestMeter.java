@@ -9,6 +9,7 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
+import io.revmirror.protocol.runtime.MemoryLimits;
 import io.revmirror.server.scheduler.MemoryBudget;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
@@ -174,7 +175,8 @@ public final class RequestMeter extends ServerStreamTracer.Factory implements Se
     }
 
     private long getRequestBytes() {
-      return Math.max(wireBytes, uncompressedBytes) + objectBytes;
+      return MemoryLimits.getForwardedFootprint(Math.max(wireBytes, uncompressedBytes))
+          + objectBytes;
     }
 
     private boolean hasRoom() {

@@ -38,8 +38,8 @@ class RequestMeterTest {
 
   @Test
   void refusesLargeRequestsUntilOpenCallsEnd() throws IOException {
-    // One connection may fill half.
-    RequestMeter meter = new RequestMeter(new MemoryBudget(200_000, () -> 0), () -> 1, 0);
+    // One connection may fill half, and a large request counts twice.
+    RequestMeter meter = new RequestMeter(new MemoryBudget(400_000, () -> 0), () -> 1, 0);
     KVGrpc.KVImplBase silentService =
         new KVGrpc.KVImplBase() {
           @Override

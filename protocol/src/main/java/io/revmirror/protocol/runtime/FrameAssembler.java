@@ -44,13 +44,19 @@ final class FrameAssembler {
     this.budget = budget;
   }
 
-  /** Consumes {@code input} up to the end of a frame, or all of it and returns null. */
+  /**
+   * Consumes {@code input} up to the end of a frame. Returns null once it has consumed all of it,
+   * or if it {@link #isWaitingForBudget}.
+   */
   @Nullable Frame readFrame(ByteBuf input, WireVersion version) throws IOException {
     if (body == null) {
       if (!readPrefix(input)) {
         return null;
       }
       body = allocateBody(input.readableBytes());
+      if (body == null) {
+        return null;
+      }
     }
     int length = Math.min(input.readableBytes(), bodyBytes - bodyOffset);
     input.readBytes(body, bodyOffset, length);
@@ -68,6 +74,10 @@ final class FrameAssembler {
     return body != null;
   }
 
+  boolean isWaitingForBudget() {
+    return body == null && prefixOffset == FrameCodec.PREFIX_BYTES;
+  }
+
   /** Charges later frames to {@code newBudget}. */
   void setBudget(Semaphore newBudget) {
     budget = newBudget;
@@ -76,7 +86,7 @@ final class FrameAssembler {
   /** Forgets the current frame and returns its bytes to the budget. */
   void discardFrame() {
     if (chargedBudget != null) {
-      chargedBudget.release(bodyBytes);
+      chargedBudget.release(getChargedBytes());
       chargedBudget = null;
     }
     body = null;
@@ -93,7 +103,11 @@ final class FrameAssembler {
     return prefixOffset == FrameCodec.PREFIX_BYTES;
   }
 
-  private byte[] allocateBody(int availableBytes) throws IOException {
+  private int getChargedBytes() {
+    return (int) MemoryLimits.getFootprint(bodyBytes);
+  }
+
+  private byte @Nullable [] allocateBody(int availableBytes) throws IOException {
     if (bodyBytes < 0 || bodyBytes > maxBodyBytes) {
       throw new MalformedDataException(
           "frame length %d is outside 0..%d; check that both sides have the same TLS setting"
@@ -103,9 +117,8 @@ final class FrameAssembler {
       return SHARED_BODY.get();
     }
     if (bodyBytes > MAX_UNBUDGETED_BYTES) {
-      if (!budget.tryAcquire(bodyBytes)) {
-        throw new IOException(
-            "a frame of " + bodyBytes + " bytes exceeds the budget for incomplete frames");
+      if (!budget.tryAcquire(getChargedBytes())) {
+        return null;
       }
       chargedBudget = budget;
     }

@@ -52,6 +52,9 @@ final class NettyConnection implements Connection {
   private static final long HELLO_TIMEOUT_SECONDS = 30;
   private static final long PARTIAL_MESSAGE_INTERVAL_NANOS = SECONDS.toNanos(1);
 
+  private static final long BUDGET_POLL_NANOS = MILLISECONDS.toNanos(2);
+  private static final long BUDGET_TIMEOUT_NANOS = SECONDS.toNanos(10);
+
   /** By default the kernel keeps the connection of a machine that lost power for two hours. */
   private static final int KEEPALIVE_IDLE_SECONDS = 60;
 
@@ -62,6 +65,10 @@ final class NettyConnection implements Connection {
   private final Function<Connection, ConnectionHandler> handlerFactory;
   private final Runnable updateTask = this::updateChannel;
   private final Queue<Frame> deferredFrames = new ArrayDeque<>();
+
+  /** Input whose frame waits for the budget of the listener, and any input after it. */
+  private final Queue<ByteBuf> waitingInput = new ArrayDeque<>();
+
   private final AtomicReference<@Nullable Throwable> closeCause = new AtomicReference<>();
   private volatile NettyEventLoop loop;
   private volatile @Nullable Identity identity;
@@ -72,6 +79,7 @@ final class NettyConnection implements Connection {
   private volatile boolean hasPartialFrame;
   private volatile long partialReadNanos;
   private long partialNotificationNanos;
+  private long budgetDeadlineNanos;
   private @Nullable ConnectionHandler handler;
   private Cancellable dial = () -> {};
 
@@ -300,8 +308,52 @@ final class NettyConnection implements Connection {
     }
     if (shouldClose) {
       finishClose();
-    } else if (channel != null && channel.config().isAutoRead() != readEnabled) {
-      channel.config().setAutoRead(readEnabled);
+    } else if (channel != null && channel.config().isAutoRead() != canRead()) {
+      channel.config().setAutoRead(canRead());
+    }
+  }
+
+  private boolean canRead() {
+    return readEnabled && waitingInput.isEmpty();
+  }
+
+  /** Returns false if the next frame of {@code input} must wait for the budget. */
+  private boolean tryReadFrames(ByteBuf input) throws IOException {
+    Frame frame;
+    while (!closing && (frame = assembler.readFrame(input, getWireVersion())) != null) {
+      if (!receivedFrame) {
+        receivedFrame = true;
+      }
+      if (hasPartialFrame) {
+        hasPartialFrame = false;
+      }
+      if (moving) {
+        deferredFrames.add(frame);
+      } else {
+        deliverFrame(frame);
+      }
+    }
+    return !assembler.isWaitingForBudget();
+  }
+
+  private void readWaitingInput() {
+    if (moving || !loop.isInEventLoop()) {
+      loop.schedule(BUDGET_POLL_NANOS, this::readWaitingInput);
+      return;
+    }
+    try {
+      while (!closing && !waitingInput.isEmpty() && tryReadFrames(waitingInput.element())) {
+        waitingInput.remove().release();
+      }
+      if (closing || waitingInput.isEmpty()) {
+        updateChannel();
+      } else if (System.nanoTime() - budgetDeadlineNanos < 0) {
+        loop.schedule(BUDGET_POLL_NANOS, this::readWaitingInput);
+      } else {
+        closeWithCause(new IOException("the budget for incomplete frames has stayed exhausted"));
+      }
+    } catch (IOException | RuntimeException | Error e) {
+      closeWithCause(e);
     }
   }
 
@@ -350,6 +402,8 @@ final class NettyConnection implements Connection {
     outbound.discardBuffers();
     backlog.stopCounting();
     assembler.discardFrame();
+    waitingInput.forEach(ByteBuf::release);
+    waitingInput.clear();
     dial.cancel();
     if (channel != null) {
       channel.close();
@@ -453,24 +507,17 @@ final class NettyConnection implements Connection {
     protected void channelRead0(ChannelHandlerContext context, ByteBuf input) throws IOException {
       long nowNanos = System.nanoTime();
       backlog.recordInput(nowNanos);
-      Frame frame;
-      while (!closing && (frame = assembler.readFrame(input, getWireVersion())) != null) {
-        if (!receivedFrame) {
-          receivedFrame = true;
-        }
-        if (hasPartialFrame) {
-          hasPartialFrame = false;
-        }
-        if (moving) {
-          deferredFrames.add(frame);
-        } else {
-          deliverFrame(frame);
-        }
+      if (!waitingInput.isEmpty()) {
+        waitingInput.add(input.retain());
+      } else if (!tryReadFrames(input) && !closing) {
+        waitingInput.add(input.retain());
+        budgetDeadlineNanos = nowNanos + BUDGET_TIMEOUT_NANOS;
+        loop.schedule(BUDGET_POLL_NANOS, NettyConnection.this::readWaitingInput);
       }
       if (assembler.hasPartialBody()) {
         recordPartialRead(nowNanos);
       }
-      if (moving || !readEnabled) {
+      if (moving || !canRead()) {
         // Ends the current read loop. updateChannel resumes reading.
         channel.config().setAutoRead(false);
       }

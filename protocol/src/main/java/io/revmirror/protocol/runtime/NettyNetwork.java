@@ -14,9 +14,6 @@ import org.jspecify.annotations.Nullable;
 /** TCP over Netty, with mutual TLS or else restricted to loopback addresses. */
 final class NettyNetwork implements Network {
   private static final int MAX_CONNECTION_COUNT = 16_384;
-  private static final long MAX_TOTAL_BACKLOG_BYTES = 512 << 20;
-
-  private static final int MAX_INCOMPLETE_FRAME_BYTES = 256 << 20;
 
   private final @Nullable TlsContexts tls;
 
@@ -83,8 +80,8 @@ final class NettyNetwork implements Network {
       Endpoint endpoint,
       List<EventLoop> loops,
       Function<Connection, ConnectionHandler> handlerFactory) {
-    Semaphore budget = new Semaphore(MAX_INCOMPLETE_FRAME_BYTES);
-    BacklogLimiter backlogs = new BacklogLimiter(MAX_TOTAL_BACKLOG_BYTES);
+    Semaphore budget = new Semaphore(MemoryLimits.OF_PROCESS.getIncompleteFrameBytes());
+    BacklogLimiter backlogs = new BacklogLimiter(MemoryLimits.OF_PROCESS.getBacklogBytes());
     try {
       return new NettyListener(
           endpoint.host(),

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Success;
+import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.cluster.RaftPayload;
 import io.revmirror.protocol.wire.FrameCodec;
@@ -56,6 +58,41 @@ class ConnectionTest {
     for (byte[] expected : payloads) {
       assertThat(Arrays.equals(((RaftPayload) server.takeFrame().message()).bytes(), expected))
           .isTrue();
+    }
+  }
+
+  @Test
+  void frameBeyondTheBudgetWaitsForAnotherToEnd() throws Exception {
+    Endpoint endpoint =
+        environment.getNetwork().listen(ANY_PORT, List.of(serverLoop), _ -> server).getEndpoint();
+    int budgetBytes = MemoryLimits.OF_PROCESS.getIncompleteFrameBytes();
+    byte[] payload = new byte[FrameCodec.MAX_BODY_BYTES - 100];
+    List<Socket> stalledSenders = new ArrayList<>();
+    try {
+      while (stalledSenders.size() < budgetBytes / MemoryLimits.getFootprint(payload.length)) {
+        ByteWriter writer = new ByteWriter();
+        FrameCodec.writeFrame(writer, 1, new Success(), WireVersion.CURRENT);
+        stalledSenders.add(new Socket(endpoint.host(), endpoint.port()));
+        stalledSenders
+            .getLast()
+            .getOutputStream()
+            .write(writer.writeInt(payload.length).toByteArray());
+        server.takeFrame();
+      }
+      Connection connection = environment.getNetwork().connect(endpoint, clientLoop, client);
+      connection.send(1, new Success());
+      connection.send(2, new RaftPayload(payload));
+      connection.send(3, new Success());
+      assertThat(server.takeFrame().requestId()).isEqualTo(1);
+
+      stalledSenders.getFirst().close();
+
+      assertThat(server.takeFrame().requestId()).isEqualTo(2);
+      assertThat(server.takeFrame().requestId()).isEqualTo(3);
+    } finally {
+      for (Socket socket : stalledSenders) {
+        socket.close();
+      }
     }
   }
 

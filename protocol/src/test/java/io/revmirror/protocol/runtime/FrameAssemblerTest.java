@@ -1,7 +1,6 @@
 package io.revmirror.protocol.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.Unpooled;
 import io.revmirror.engine.codec.ByteWriter;
@@ -39,22 +38,23 @@ class FrameAssemblerTest {
 
   @Test
   void boundsTheIncompleteFramesOfAllConnections() throws IOException {
-    Semaphore budget = new Semaphore(1 << 20);
+    Semaphore budget = new Semaphore(2 << 20);
     FrameAssembler first = createAssembler(budget);
     assertThat(first.readFrame(Unpooled.copyInt(1 << 20), WireVersion.CURRENT)).isNull();
 
-    assertThatThrownBy(
-            () -> createAssembler(budget).readFrame(Unpooled.copyInt(1 << 19), WireVersion.CURRENT))
-        .hasMessageContaining("budget");
+    FrameAssembler second = createAssembler(budget);
+    assertThat(second.readFrame(Unpooled.copyInt(1 << 19), WireVersion.CURRENT)).isNull();
+    assertThat(second.isWaitingForBudget()).isTrue();
+    FrameAssembler small = createAssembler(budget);
     assertThat(
-            createAssembler(budget)
-                .readFrame(
-                    Unpooled.copyInt(FrameAssembler.MAX_UNBUDGETED_BYTES), WireVersion.CURRENT))
+            small.readFrame(
+                Unpooled.copyInt(FrameAssembler.MAX_UNBUDGETED_BYTES), WireVersion.CURRENT))
         .isNull();
+    assertThat(small.hasPartialBody()).isTrue();
 
     first.discardFrame();
-    assertThat(createAssembler(budget).readFrame(Unpooled.copyInt(1 << 20), WireVersion.CURRENT))
-        .isNull();
+    assertThat(second.readFrame(Unpooled.EMPTY_BUFFER, WireVersion.CURRENT)).isNull();
+    assertThat(second.hasPartialBody()).isTrue();
   }
 
   private static FrameAssembler createAssembler(Semaphore budget) {

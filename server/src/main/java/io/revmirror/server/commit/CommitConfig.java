@@ -1,6 +1,7 @@
 package io.revmirror.server.commit;
 
 import io.revmirror.engine.model.Limits;
+import io.revmirror.protocol.runtime.MemoryLimits;
 
 /**
  * Settings of the write path.
@@ -14,7 +15,10 @@ import io.revmirror.engine.model.Limits;
 public record CommitConfig(
     int maxCommitBytes, long conflictWindowBytes, long minCheckpointIntervalBytes) {
   public static final CommitConfig DEFAULT =
-      new CommitConfig(Limits.DEFAULT_MAX_COMMIT_BYTES, 128L << 20, 64L << 20);
+      new CommitConfig(
+          Limits.DEFAULT_MAX_COMMIT_BYTES,
+          MemoryLimits.OF_PROCESS.getConflictWindowBytes(),
+          64L << 20);
 
   public CommitConfig {
     checkRange("maxCommitBytes", maxCommitBytes, 1 << 10, Limits.MAX_COMMIT_BYTES);

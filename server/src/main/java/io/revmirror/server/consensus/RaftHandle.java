@@ -86,6 +86,11 @@ public final class RaftHandle {
     return replica.getState().getCompactRevision();
   }
 
+  /** See {@code ReplicatedState#countTableBytes}. */
+  public long countTableBytes() {
+    return replica.getState().countTableBytes();
+  }
+
   public LeaseTable getLeases() {
     return replica.getState().getLeases();
   }

@@ -20,14 +20,19 @@ import java.util.function.LongSupplier;
 public final class MemoryBudget {
   public static final long STALL_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
-  private final long capacityBytes;
+  private final LongSupplier capacity;
   private final LongSupplier nanoClock;
   private final AtomicLong totalBytes = new AtomicLong();
   private final Map<Long, Long> bytesByClientId = new ConcurrentHashMap<>();
   private final SequencedSet<UnsentResponse> unsentResponses = new LinkedHashSet<>();
 
   public MemoryBudget(long capacityBytes, LongSupplier nanoClock) {
-    this.capacityBytes = capacityBytes;
+    this(() -> capacityBytes, nanoClock);
+  }
+
+  /** {@code capacity} gives the current number of bytes, on any thread. */
+  public MemoryBudget(LongSupplier capacity, LongSupplier nanoClock) {
+    this.capacity = capacity;
     this.nanoClock = nanoClock;
   }
 
@@ -71,16 +76,16 @@ public final class MemoryBudget {
   }
 
   public long getCapacityBytes() {
-    return capacityBytes;
+    return capacity.getAsLong();
   }
 
   /** Returns a negative number if the charges exceed the capacity. */
   public long getFreeBytes() {
-    return capacityBytes - totalBytes.get();
+    return getCapacityBytes() - totalBytes.get();
   }
 
   public boolean isExhausted() {
-    return totalBytes.get() >= capacityBytes;
+    return totalBytes.get() >= getCapacityBytes();
   }
 
   /**
@@ -111,7 +116,7 @@ public final class MemoryBudget {
     boolean hasCanceled = true;
     while (hasCanceled
         && !tryMakeRoom(clientId, 0)
-        && getClientBytes(clientId) > capacityBytes / 8) {
+        && getClientBytes(clientId) > getCapacityBytes() / 8) {
       hasCanceled = cancelOldestResponse(clientId);
     }
   }

@@ -33,6 +33,7 @@ import io.revmirror.protocol.read.ProbeReply;
 import io.revmirror.protocol.read.RowHistoryHold;
 import io.revmirror.protocol.read.ViewRequest;
 import io.revmirror.protocol.runtime.Connection;
+import io.revmirror.protocol.runtime.MemoryLimits;
 import io.revmirror.protocol.security.Role;
 import io.revmirror.protocol.snapshot.ClientPing;
 import io.revmirror.protocol.snapshot.SnapshotRequest;
@@ -138,7 +139,7 @@ final class ClientConnection {
       }
       case TraceRequest trace ->
           new TraceResponder(raft, connection.getEventLoop(), timeline)
-              .answerRequest(trace, inFlight.beginRequest(requestId, 0, true));
+              .answerRequest(trace, inFlight.beginRequest(requestId, 0, 0, true));
       case IssuersRequest(long revision) ->
           store.getPropagation().listIssuers(revision, inFlight.beginRequest(requestId, 0));
       case PropagationRequest(long revision) ->
@@ -186,10 +187,7 @@ final class ClientConnection {
               .getAdmin()
               .handleRequest(
                   admin, fence, inFlight.beginRequest(requestId, AdminService.REQUEST_COST_BYTES));
-      case ForwardedPayload payload ->
-          store
-              .getForwarder()
-              .handleForwarded(payload, inFlight.beginRequest(requestId, payload.bytes().length));
+      case ForwardedPayload payload -> submitForwarded(requestId, payload);
       default -> throw new IllegalStateException("no handler for " + request.getClass());
     }
   }
@@ -271,9 +269,28 @@ final class ClientConnection {
             .isPresent();
   }
 
+  private void submitForwarded(long requestId, ForwardedPayload payload) {
+    int requestBytes = payload.bytes().length;
+    long footprint = MemoryLimits.getForwardedFootprint(requestBytes);
+    // Many clients share this connection, so their small requests do not count against its share.
+    if (footprint == requestBytes || inFlight.canAdmit(footprint)) {
+      store
+          .getForwarder()
+          .handleForwarded(
+              payload, inFlight.beginRequest(requestId, requestBytes, footprint, false));
+    } else {
+      connection.send(
+          requestId,
+          new Failure(
+              ErrorCode.OVERLOADED,
+              "the leader has no memory for a request of " + requestBytes + " bytes"));
+    }
+  }
+
   private void submitCommit(long requestId, CommitRequest commit) {
     long requestBytes = RequestSizes.estimateBytes(commit);
-    boolean isAdmitted = inFlight.canAdmit(requestBytes);
+    long footprint = RequestSizes.estimateFootprint(commit, requestBytes);
+    boolean isAdmitted = inFlight.canAdmit(footprint);
     long startNanos = getNanoTime();
     Admission admission = commit.admission();
     if (admission != null) {
@@ -281,7 +298,7 @@ final class ClientConnection {
     }
     long sequence = commit.transactionId().sequence();
     Consumer<Message> sender =
-        inFlight.beginRequest(requestId, requestBytes, commit.allowsDelayedReply());
+        inFlight.beginRequest(requestId, requestBytes, footprint, commit.allowsDelayedReply());
     ObjLongConsumer<Message> receiver =
         (reply, submittedNanos) -> {
           sender.accept(accessPolicy.filterReply(reply));

@@ -35,9 +35,10 @@ final class InFlightRequests {
     this.nodeBudget = nodeBudget;
   }
 
-  boolean canAdmit(long requestBytes) {
-    return nodeBudget.tryMakeRoom(clientId, requestBytes)
-        || heldBytes.get() + requestBytes <= SMALL_CONNECTION_BYTES;
+  /** {@code footprint} is the heap that the request takes. */
+  boolean canAdmit(long footprint) {
+    return nodeBudget.tryMakeRoom(clientId, footprint)
+        || heldBytes.get() + footprint <= SMALL_CONNECTION_BYTES;
   }
 
   /**
@@ -46,16 +47,20 @@ final class InFlightRequests {
    * @return the receiver of the reply, which any thread calls exactly once
    */
   Consumer<Message> beginRequest(long requestId, long requestBytes) {
-    return beginRequest(requestId, requestBytes, false);
+    return beginRequest(requestId, requestBytes, requestBytes, false);
   }
 
   /** With {@code allowsDelayedReply}, a successful reply may wait for a later flush. */
-  Consumer<Message> beginRequest(long requestId, long requestBytes, boolean allowsDelayedReply) {
+  Consumer<Message> beginRequest(
+      long requestId, long requestBytes, long footprint, boolean allowsDelayedReply) {
+    long paddingBytes = footprint - requestBytes;
+    addNodeBytes(paddingBytes);
     long chargedBytes = requestBytes + REQUEST_OVERHEAD_BYTES;
     if (addHeldBytes(chargedBytes) > MAX_CONNECTION_BYTES) {
       updateReadEnabled();
     }
     return reply -> {
+      addNodeBytes(-paddingBytes);
       long remainingBytes = addHeldBytes(-chargedBytes);
       if (remainingBytes <= MAX_CONNECTION_BYTES
           && remainingBytes + chargedBytes > MAX_CONNECTION_BYTES) {
@@ -74,10 +79,14 @@ final class InFlightRequests {
   private long addHeldBytes(long byteCount) {
     long sum = heldBytes.addAndGet(byteCount);
     long unitCount = sum / BUDGET_UNIT_BYTES - (sum - byteCount) / BUDGET_UNIT_BYTES;
-    if (unitCount != 0) {
-      nodeBudget.addBytes(clientId, unitCount * BUDGET_UNIT_BYTES);
-    }
+    addNodeBytes(unitCount * BUDGET_UNIT_BYTES);
     return sum;
+  }
+
+  private void addNodeBytes(long byteCount) {
+    if (byteCount != 0) {
+      nodeBudget.addBytes(clientId, byteCount);
+    }
   }
 
   private void updateReadEnabled() {

@@ -14,6 +14,7 @@ import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.read.KeyspacesReply;
 import io.revmirror.protocol.read.SkippedRange;
 import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.protocol.runtime.MemoryLimits;
 import io.revmirror.protocol.security.Identity;
 import io.revmirror.server.admin.AdminService;
 import io.revmirror.server.commit.CommitPipeline;
@@ -48,7 +49,6 @@ import org.jspecify.annotations.Nullable;
  * complete once the node has stopped.
  */
 public final class StoreService {
-  private static final long MEMORY_BUDGET_BYTES = 256 << 20;
   private static final Duration DEFAULT_CALL_TIMEOUT = Duration.ofMinutes(1);
 
   private final RaftHandle raft;
@@ -73,7 +73,10 @@ public final class StoreService {
     this.raft = raft;
     this.admin = admin;
     this.clients = clients;
-    memoryBudget = new MemoryBudget(MEMORY_BUDGET_BYTES, raft.getContext()::getNanoTime);
+    memoryBudget =
+        new MemoryBudget(
+            () -> MemoryLimits.OF_PROCESS.getRequestBytes(raft.countTableBytes()),
+            raft.getContext()::getNanoTime);
     propagation = new PropagationService(raft);
     streamSlots = new StreamSlots(raft.getContext().config().clientLoopCount());
     commitDispatcher = new CommitDispatcher(raft);

@@ -29,6 +29,7 @@ public final class ReplicatedState {
   private final Engine engine;
   private final SessionTable sessions;
   private final LeaseTable leases;
+  private volatile long sessionBytes;
   private final EtcdDeletionSet unrecordedDeletions = new EtcdDeletionSet();
   private final long conflictWindowBytes;
   private final long initialRevision;
@@ -111,6 +112,7 @@ public final class ReplicatedState {
       leases.applyCommit(cursor);
     }
     metadata.sessionChanges().forEach(sessions::applyChange);
+    sessionBytes = sessions.getEncodedBytes();
     if (metadata.compactRevision() != 0) {
       compactRevision = metadata.compactRevision();
     }
@@ -185,6 +187,11 @@ public final class ReplicatedState {
   /** Returns a history that covers every visible revision. Thread-safe. */
   public ClusterHistory getHistory() {
     return history;
+  }
+
+  /** Returns the size of the lease and session tables after the last batch. Thread-safe. */
+  public long countTableBytes() {
+    return leases.countBytes() + sessionBytes;
   }
 
   /** Returns the leases after the last applied batch. Thread-safe. */

@@ -1,5 +1,6 @@
 package io.revmirror.server.storage;
 
+import io.revmirror.protocol.runtime.MemoryLimits;
 import io.revmirror.protocol.transfer.BandwidthBudget;
 import java.nio.file.Path;
 import java.util.function.LongSupplier;
@@ -45,7 +46,7 @@ public record StorageConfig(
         Path.of("/dev/shm"),
         32 << 20,
         1L << 30,
-        16L << 20,
+        MemoryLimits.OF_PROCESS.getBatchCacheBytes(),
         UNLIMITED_BYTES_PER_SECOND);
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.disk.DiskTasks;
+import io.revmirror.protocol.runtime.MemoryLimits;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ExtentCache {
 
-  static final long CAPACITY_BYTES = 16 << 20;
+  static final long CAPACITY_BYTES = MemoryLimits.OF_PROCESS.getBatchCacheBytes();
 
   /** Fewer than the reader threads, which also serve replication and snapshots. */
   private static final int MAX_READ_COUNT = 2;

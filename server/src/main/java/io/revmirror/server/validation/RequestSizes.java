@@ -5,6 +5,7 @@ import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.Guard;
 import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.protocol.commit.Write;
+import io.revmirror.protocol.runtime.MemoryLimits;
 
 /** Estimates the size of a decoded request, for admission. */
 public final class RequestSizes {
@@ -28,6 +29,17 @@ public final class RequestSizes {
       bytes += ITEM_BYTES + getWriteBytes(write);
     }
     return bytes;
+  }
+
+  /** Returns the heap that {@code request} takes, whose estimate is {@code requestBytes}. */
+  public static long estimateFootprint(CommitRequest request, long requestBytes) {
+    long footprint = requestBytes;
+    if (MemoryLimits.getMessageFootprint(requestBytes) > requestBytes) {
+      for (Write write : request.writes()) {
+        footprint += MemoryLimits.getFootprint(getWriteBytes(write)) - getWriteBytes(write);
+      }
+    }
+    return footprint;
   }
 
   private static int getGuardBytes(Guard guard) {
