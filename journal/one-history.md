@@ -67,4 +67,4 @@ A client of 0.5.0 follows a recovery that lost commits, as it follows a restore.
 so it sends what a restarted one sends. Refusing all such clients would keep the store down, after a disaster, until each application is rebuilt. It then holds the same rows as after the restart that 0.6.0 asks for.
 
 A cluster has no epochs until every node runs 0.6.0; until then only a store that is behind is detected. Restoring the memory of all VMs continues an epoch twice.
-A refusal such as a failed guard carries no revision, and so does not count as seen.
+Until 0.7.0, [a rejection](bug-read-goes-back-after-rejection.md) did not count as seen, and [a restart forgot everything](bug-restarted-mirror-serves-deleted-row.md).

@@ -3,7 +3,9 @@ package io.revmirror.client.internal;
 import io.revmirror.client.RevisionFloor;
 import io.revmirror.protocol.cluster.ClusterHistory;
 import io.revmirror.protocol.read.SkippedRange;
+import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -27,6 +29,8 @@ public final class ProcessHistory {
   /** Its monitor guards all states, because a successor checks and closes its predecessors. */
   private final Map<UUID, ClusterState> statesById = new HashMap<>();
 
+  private final Map<Path, CachedPosition> cachedPositionsByPath = new LinkedHashMap<>();
+
   public static synchronized ProcessHistory forProcess(@Nullable RevisionFloor process) {
     return process == null
         ? DEFAULT
@@ -35,7 +39,7 @@ public final class ProcessHistory {
 
   public ClusterState getClusterState(UUID clusterId) {
     synchronized (statesById) {
-      return statesById.computeIfAbsent(clusterId, _ -> new ClusterState());
+      return statesById.computeIfAbsent(clusterId, ClusterState::new);
     }
   }
 
@@ -53,6 +57,14 @@ public final class ProcessHistory {
     }
   }
 
+  /** Replaces the position that the file or directory {@code source} has recorded. */
+  public void setCachedPosition(Path source, @Nullable CachedPosition cached) {
+    synchronized (statesById) {
+      cachedPositionsByPath.compute(source, (_, _) -> cached);
+      statesById.values().forEach(ClusterState::selectCachedPositions);
+    }
+  }
+
   /** The part that concerns one cluster id. */
   public final class ClusterState {
     /** The highest revision that the application has read or committed. */
@@ -67,7 +79,44 @@ public final class ProcessHistory {
     /** The recovered cluster that the process has followed from this one. */
     private @Nullable ClusterState successor;
 
-    private ClusterState() {}
+    private final UUID clusterId;
+
+    /** They restrict the nodes of this cluster like {@code seenRevision}, but no successor. */
+    private volatile List<CachedPosition> cachedPositions = List.of();
+
+    private ClusterState(UUID clusterId) {
+      this.clusterId = clusterId;
+      selectCachedPositions();
+    }
+
+    private void selectCachedPositions() {
+      cachedPositions =
+          cachedPositionsByPath.values().stream()
+              .filter(cached -> cached.position().continuesCluster(clusterId))
+              .toList();
+    }
+
+    public List<CachedPosition> getCachedPositions() {
+      return cachedPositions;
+    }
+
+    /** Returns the revision that a quorum read which starts now must reach. */
+    public long getRequiredRevision() {
+      long revision = seenRevision;
+      for (CachedPosition cached : cachedPositions) {
+        revision = Math.max(revision, cached.position().revision());
+      }
+      return revision;
+    }
+
+    /** Describes a store that has not reached {@code requiredRevision}. */
+    public String describeMissingRevision(long requiredRevision) {
+      return cachedPositions.stream()
+          .filter(cached -> cached.position().revision() == requiredRevision)
+          .map(CachedPosition::describeLoss)
+          .findFirst()
+          .orElse(ProcessHistory.describeLoss(requiredRevision));
+    }
 
     public long getMinReadRevision() {
       return minReadRevision.get();
@@ -94,7 +143,7 @@ public final class ProcessHistory {
      */
     public boolean tryRecordRevision(ClusterHistory reported, long revision) {
       synchronized (statesById) {
-        if (findConflict(reported) != null) {
+        if (findConflict(reported, revision) != null) {
           return false;
         }
         if (!reported.isPrefixOf(history)) {
@@ -110,7 +159,16 @@ public final class ProcessHistory {
 
     /** Returns why {@code reported} cannot continue what the process has seen, or null. */
     public @Nullable String findConflict(ClusterHistory reported) {
+      return findConflict(reported, 0);
+    }
+
+    private @Nullable String findConflict(ClusterHistory reported, long reportedRevision) {
       synchronized (statesById) {
+        for (CachedPosition cached : cachedPositions) {
+          if (cached.isContradictedBy(reported, reportedRevision)) {
+            return cached.describeLoss();
+          }
+        }
         if (successor != null) {
           return "this process has followed a recovery of that cluster";
         }
@@ -163,7 +221,7 @@ public final class ProcessHistory {
     }
   }
 
-  public static String describeLoss(long seenRevision) {
+  private static String describeLoss(long seenRevision) {
     return "the store lacks the commit of revision %d, which this process has seen"
         .formatted(seenRevision);
   }

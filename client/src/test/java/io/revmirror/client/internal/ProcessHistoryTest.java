@@ -3,9 +3,11 @@ package io.revmirror.client.internal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.client.internal.ProcessHistory.ClusterState;
+import io.revmirror.client.internal.sync.StreamPosition;
 import io.revmirror.protocol.cluster.ClusterHistory;
 import io.revmirror.protocol.cluster.ClusterHistory.Epoch;
 import io.revmirror.protocol.read.SkippedRange;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -28,6 +30,55 @@ class ProcessHistoryTest {
   private record Copy(ClusterHistory history, List<Long> commitIds) {}
 
   /** Each copy continues a random earlier one, under the same or a new leader. */
+  @Test
+  void cachedPositionBindsItsClusterAndItsPredecessorsButNoOtherSuccessor() {
+    UUID firstId = new UUID(9, 1);
+    UUID recoveredId = new UUID(9, 2);
+    ClusterHistory first = ClusterHistory.EMPTY.withEpoch(new ClusterHistory.Epoch(7, 1));
+    ClusterHistory recovered = first.createSuccessor(firstId, new SkippedRange(5, 1000));
+    ProcessHistory restarted = createRestartedProcess(recoveredId, recovered, 1005);
+
+    assertThat(restarted.getClusterState(firstId).getRequiredRevision()).isEqualTo(1005);
+    assertThat(restarted.getClusterState(recoveredId).getRequiredRevision()).isEqualTo(1005);
+    assertThat(
+            restarted
+                .getClusterState(new UUID(9, 3))
+                .tryRecordRevision(
+                    recovered.createSuccessor(recoveredId, new SkippedRange(1001, 2000)), 2000))
+        .isTrue();
+  }
+
+  @Test
+  void cachedPositionWhoseEpochsTheStoreHasDroppedBoundsOnlyTheRevision() {
+    UUID clusterId = new UUID(9, 1);
+    ClusterHistory cached = ClusterHistory.EMPTY.withEpoch(new ClusterHistory.Epoch(7, 1));
+    ClusterHistory current = cached;
+    for (int index = 0; index < ClusterHistory.MAX_EPOCH_COUNT; index++) {
+      current = current.withEpoch(new ClusterHistory.Epoch(100 + index, 10 + index));
+    }
+
+    assertThat(
+            createRestartedProcess(clusterId, cached, 5)
+                .getClusterState(clusterId)
+                .findConflict(current))
+        .isNull();
+    assertThat(
+            createRestartedProcess(clusterId, current, 2000)
+                .getClusterState(clusterId)
+                .findConflict(cached.withEpoch(new ClusterHistory.Epoch(8, 5))))
+        .contains("cache directory");
+  }
+
+  private static ProcessHistory createRestartedProcess(
+      UUID clusterId, ClusterHistory history, long revision) {
+    Path directory = Path.of("cache");
+    ProcessHistory restarted = new ProcessHistory();
+    restarted.setCachedPosition(
+        directory,
+        new CachedPosition(directory, new StreamPosition(clusterId, history, revision), false));
+    return restarted;
+  }
+
   @Test
   void acceptsExactlyTheRevisionsThatAgreeWithTheSeenCommits() {
     Random random = new Random(1);

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.revmirror.client.Client;
 import io.revmirror.client.Mirror;
+import io.revmirror.client.MirrorBuilder;
 import io.revmirror.client.RevisionFloor;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.StoreClient;
@@ -27,28 +28,33 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A process has seen a revocation, and the store returns without it (P12). */
 class OneHistoryTest {
   private static final Table<String> ROWS = Table.ofStrings("");
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final Path CACHE = Path.of("/cache");
   private static final List<Integer> NODE_IDS = List.of(1, 2, 3);
 
   @AutoClose private final SimulatedFleet fleet;
   private final Machine machine;
   private final SimulatedProcess process;
-  private final List<SimulatedDisk.Image> oldDisks;
+  private final Machine cachedMachine;
+  private List<SimulatedDisk.Image> oldDisks;
 
   OneHistoryTest() throws IOException {
     fleet = new SimulatedFleet(1, 3, 0, MILLISECONDS.toNanos(2));
     machine = new Machine("app", fleet.scheduler, fleet.network);
     process = machine.startProcess();
+    cachedMachine = new Machine("cached", fleet.scheduler, fleet.network);
     putValue(connectClient(), "grant", "granted");
     oldDisks = stopNodes();
     startNodes(oldDisks);
@@ -124,29 +130,103 @@ class OneHistoryTest {
     assertThat(clients).map(this::readGrant).containsOnly(Optional.of("revoked"));
   }
 
+  /** What has happened to a cache directory between two starts. */
+  enum CacheState {
+    INTACT,
+    OF_A_PARTIAL_MIRROR,
+    OF_OTHER_KEYSPACES,
+    WITHOUT_LOG,
+    WITHOUT_SNAPSHOT,
+    WITH_A_DAMAGED_POSITION,
+    OF_AN_EARLIER_RELEASE,
+    OF_A_PARTIAL_MIRROR_OF_AN_EARLIER_RELEASE
+  }
+
   /** The fork ends below, at, or above the revision of the cached copy. */
+  static Stream<Arguments> listRestarts() {
+    return Stream.of(CacheState.values())
+        .flatMap(state -> Stream.of(3, 2, 1).map(count -> Arguments.of(state, count)));
+  }
+
   @ParameterizedTest
-  @ValueSource(ints = {3, 2, 1})
-  void restartedProcessServesTheForkAndNotItsCache(int lostCommitCount) throws IOException {
-    Machine cachedMachine = new Machine("cached", fleet.scheduler, fleet.network);
-    Supplier<Mirror> starter =
-        () ->
-            fleet
-                .configureBuilder(Mirror.builder(), cachedMachine.startProcess())
-                .cacheDirectory(Path.of("/cache"))
-                .start();
-    Mirror _ = starter.get();
+  @MethodSource("listRestarts")
+  void restartedProcessRefusesAForkUntilItsCacheIsDeleted(CacheState state, int lostCommitCount)
+      throws IOException {
+    boolean isPartial = state.name().startsWith("OF_A_PARTIAL_MIRROR");
+    Client admin = connectClient();
+    runTask(() -> admin.createKeyspace("grant"));
+    oldDisks = stopNodes();
+    startNodes(oldDisks);
+    Mirror _ = restartCachedMirror(isPartial || state == CacheState.OF_OTHER_KEYSPACES);
     for (int count = 0; count < lostCommitCount; count++) {
       putValue(connectClient(), "grant", "revoked");
     }
     fleet.runInterval(3);
     cachedMachine.killProcess();
+    switch (state) {
+      case INTACT, OF_A_PARTIAL_MIRROR, OF_OTHER_KEYSPACES -> {}
+      case WITHOUT_LOG -> deleteCacheFiles(".log");
+      case WITHOUT_SNAPSHOT -> deleteCacheFiles(".snapshot");
+      case WITH_A_DAMAGED_POSITION ->
+          cachedMachine
+              .getDisk()
+              .corruptByte(CACHE.resolve("mirror.position-" + lostCommitCount % 2), 9);
+      case OF_AN_EARLIER_RELEASE, OF_A_PARTIAL_MIRROR_OF_AN_EARLIER_RELEASE ->
+          deleteCacheFiles(".position");
+    }
     startFork();
 
-    Mirror restarted = starter.get();
-    fleet.runInterval(5);
+    for (int startCount = 0; startCount < 2; startCount++) {
+      Mirror restarted = restartCachedMirror(isPartial);
+      assertRefused(restarted, ErrorCode.HISTORY_MISMATCH);
+      assertThat(runTask(() -> catchThrowable(() -> restarted.read(_ -> 0))))
+          .hasMessageContainingAll("/cache", "delete its cache directory");
+      runTask(restarted::closeAsync);
+      fleet.runInterval(1);
+    }
 
-    assertThat(readGrant(restarted)).contains("granted");
+    deleteCacheFiles("");
+    assertThat(readGrant(restartCachedMirror(isPartial))).contains("granted");
+  }
+
+  @Test
+  void restartedProcessRefusesACompactedForkAndResumesWithTheCurrentDisks() throws IOException {
+    Mirror _ = restartCachedMirror(false);
+    putValue(connectClient(), "grant", "revoked");
+    fleet.runInterval(2);
+    cachedMachine.losePower();
+    List<SimulatedDisk.Image> currentDisks = stopNodes();
+    startFork();
+    fleet.scheduler.runUntilDone(
+        new DefaultAdminClient(fleet.getEndpoints(), process).compact(TIMEOUT));
+
+    Mirror restarted = restartCachedMirror(false);
+    assertRefused(restarted, ErrorCode.HISTORY_MISMATCH);
+
+    stopNodes();
+    startNodes(currentDisks);
+    assertThat(readGrant(restarted)).contains("revoked");
+  }
+
+  @Test
+  void closeRecordsTheLastCommit() throws IOException {
+    Mirror mirror = restartCachedMirror(false);
+    putValue(mirror, "grant", "revoked");
+    fleet.scheduler.runUntilDone(runTask(mirror::closeAsync));
+    deleteCacheFiles(".log");
+    startFork();
+
+    assertRefused(restartCachedMirror(false), ErrorCode.HISTORY_MISMATCH);
+  }
+
+  @Test
+  void restartedProcessUsesAClusterWithAnotherId() throws IOException {
+    putValue(restartCachedMirror(false), "grant", "revoked");
+    stopNodes();
+    startOtherCluster();
+    putValue(connectClient(), "grant", "granted");
+
+    assertThat(readGrant(restartCachedMirror(false))).contains("granted");
   }
 
   @Test
@@ -154,13 +234,7 @@ class OneHistoryTest {
     List<Client> clients = List.of(connectClient(), startMirror());
     clients.forEach(client -> putValue(client, "grant", "revoked"));
     List<SimulatedDisk.Image> currentDisks = stopNodes();
-    for (int nodeId : NODE_IDS) {
-      fleet.getNodeMachine(nodeId).getDisk().wipeFiles();
-      StoreNode.format(
-          fleet.createConfig(nodeId), fleet.getNodeMachine(nodeId).getDisk(), new UUID(2, 2));
-      fleet.startNode(nodeId);
-    }
-    fleet.runInterval(5);
+    startOtherCluster();
     Client stranger = connectClient();
     for (int count = 0; count < 5; count++) {
       putValue(stranger, "grant", "granted");
@@ -193,6 +267,35 @@ class OneHistoryTest {
     fleet.runInterval(40);
 
     assertThat(clients).map(this::readGrant).containsOnly(Optional.of("value2"));
+  }
+
+  private void startOtherCluster() throws IOException {
+    for (int nodeId : NODE_IDS) {
+      fleet.getNodeMachine(nodeId).getDisk().wipeFiles();
+      StoreNode.format(
+          fleet.createConfig(nodeId), fleet.getNodeMachine(nodeId).getDisk(), new UUID(2, 2));
+      fleet.startNode(nodeId);
+    }
+    fleet.runInterval(5);
+  }
+
+  private Mirror restartCachedMirror(boolean isPartial) {
+    cachedMachine.killProcess();
+    MirrorBuilder builder =
+        fleet
+            .configureBuilder(Mirror.builder(), cachedMachine.startProcess())
+            .cacheDirectory(CACHE);
+    Mirror mirror = (isPartial ? builder.keyspaces("grant") : builder).start();
+    fleet.runInterval(4);
+    return mirror;
+  }
+
+  private void deleteCacheFiles(String namePart) throws IOException {
+    for (String name : cachedMachine.getDisk().listNames(CACHE)) {
+      if (name.contains(namePart)) {
+        cachedMachine.getDisk().delete(CACHE.resolve(name));
+      }
+    }
   }
 
   private void startFork() throws IOException {

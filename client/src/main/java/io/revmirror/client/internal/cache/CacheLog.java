@@ -1,5 +1,6 @@
 package io.revmirror.client.internal.cache;
 
+import io.revmirror.client.internal.sync.StreamPosition;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.codec.ByteReader;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * block   = byteCount:i32 (batch:bytes)*
  * </pre>
  *
- * <p>Nothing is synced. A batch's history hash covers its commits and its predecessor, so replay
+ * <p>No segment is synced. A batch's history hash covers its commits and its predecessor, so replay
  * detects a torn block, a missing segment and one from another history, and stops there. The
  * batches of two scopes have the same hashes, so a segment's name identifies its scope.
  */
@@ -43,6 +44,7 @@ final class CacheLog implements Closeable {
   private final Disk disk;
   private final Path directory;
   private final String nameSuffix;
+  private final PositionFiles positions;
   private @Nullable Closeable lock;
   private @Nullable DiskFile segment;
   private String segmentName = "";
@@ -55,6 +57,7 @@ final class CacheLog implements Closeable {
             : "-%016x.log".formatted(new ByteReader(Sha256.computeHash(encodedScope)).readLong());
     this.disk = disk;
     this.directory = directory;
+    positions = new PositionFiles(disk, directory);
   }
 
   /**
@@ -83,9 +86,17 @@ final class CacheLog implements Closeable {
     close(); // The directory or the locked file may have been deleted.
     disk.createDirectories(directory);
     lock = disk.acquireLock(directory.resolve("mirror.lock"));
+    var _ = positions.readPosition();
     segmentName = "mirror-%016x".formatted(revision) + nameSuffix;
     disk.delete(directory.resolve(segmentName));
     segment = disk.openForWriting(directory.resolve(segmentName));
+  }
+
+  /** See {@link PositionFiles#savePosition}. It does nothing without the directory's lock. */
+  void savePosition(StreamPosition position, long requiredRevision) throws IOException {
+    if (lock != null) {
+      positions.savePosition(position, requiredRevision);
+    }
   }
 
   void appendBlock(List<ChangeBatch> batches) throws IOException {

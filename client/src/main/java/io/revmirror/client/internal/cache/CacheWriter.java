@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.Futures;
+import io.revmirror.client.internal.sync.StreamPosition;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.batch.ChangeBatch;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +25,9 @@ import org.slf4j.LoggerFactory;
  * Keeps the cache directory within a second of the mirror. Applied batches go to the {@link
  * CacheLog}, and a new snapshot is written in the background when the {@link SnapshotSchedule} says
  * so. A failure is logged, and repaired by a later snapshot. Loop-confined.
+ *
+ * <p>The {@link PositionFiles} get what the process has seen once a second, at the close, and
+ * before any block or snapshot that they do not cover yet.
  */
 public final class CacheWriter {
   private static final Logger LOGGER = LoggerFactory.getLogger(CacheWriter.class);
@@ -63,7 +68,20 @@ public final class CacheWriter {
   private @Nullable SnapshotWrite snapshotWrite;
   private CompletableFuture<?> fileCheck = CompletableFuture.allOf();
 
-  public CacheWriter(ClientContext context, Path directory, SnapshotCache cache) {
+  private final Supplier<@Nullable StreamPosition> positionSource;
+
+  /** The log worker saves the latest one, so that one sync covers all queued blocks. */
+  private volatile @Nullable StreamPosition seenPosition;
+
+  private CompletableFuture<?> positionWrite = CompletableFuture.allOf();
+
+  /** {@code positionSource} gives what the process has seen, or null if it is not to be saved. */
+  public CacheWriter(
+      ClientContext context,
+      Path directory,
+      SnapshotCache cache,
+      Supplier<@Nullable StreamPosition> positionSource) {
+    this.positionSource = positionSource;
     this.context = context;
     this.directory = directory;
     this.cache = cache;
@@ -107,6 +125,16 @@ public final class CacheWriter {
     if (context.hasPassed(nextFlushNanos)) {
       flushBatches();
       checkFiles();
+      if (positionWrite.isDone()) {
+        // A failure must not delay the next snapshot, and the next block reports it.
+        positionWrite =
+            DiskTasks.submitTask(
+                cache.trackProgress(logWorker),
+                () -> {
+                  savePosition(Long.MAX_VALUE);
+                  return log;
+                });
+      }
     }
     long dataBytes = engine.getWriterView().getDataBytes();
     if ((!isLogging || schedule.isSnapshotDue(logBytes, dataBytes, context.getNanoTime()))
@@ -127,8 +155,10 @@ public final class CacheWriter {
       }
       write.executor().removeLimit();
     }
-    CompletableFuture<?> lastFlush = submitLogTask(() -> {});
-    return CompletableFuture.allOf(lastFlush, write == null ? lastFlush : write.result())
+    CompletableFuture<?> lastFlush = submitLogTask(() -> savePosition(Long.MAX_VALUE));
+    return CompletableFuture.allOf(
+            lastFlush.exceptionally(_ -> null),
+            write == null ? CompletableFuture.allOf() : write.result())
         .thenComposeAsync(_ -> writeMissingSnapshot(engine, clusterId), context.getLoop())
         .handle((_, failure) -> failure == null)
         .thenCompose(_ -> submitLogTask(log::close))
@@ -191,10 +221,23 @@ public final class CacheWriter {
     flushBatches();
     isLogging = true;
     logBytes = 0;
-    return submitLogTask(() -> log.startSegment(revision));
+    return submitLogTask(
+        () -> {
+          log.startSegment(revision);
+          savePosition(revision);
+        });
+  }
+
+  /** Runs on the log worker. It writes nothing if the saved position covers {@code revision}. */
+  private void savePosition(long revision) throws IOException {
+    StreamPosition position = seenPosition;
+    if (position != null) {
+      log.savePosition(position, Math.min(revision, position.revision()));
+    }
   }
 
   private void flushBatches() {
+    seenPosition = positionSource.get();
     nextFlushNanos = context.getNanoTime() + FLUSH_INTERVAL_NANOS;
     List<ChangeBatch> batches = unflushedBatches;
     int byteCount = unflushedBytes;
@@ -204,7 +247,11 @@ public final class CacheWriter {
       queuedBytes += byteCount;
       logBytes += byteCount;
       var _ =
-          submitLogTask(() -> log.appendBlock(batches))
+          submitLogTask(
+                  () -> {
+                    savePosition(batches.getLast().getRevision());
+                    log.appendBlock(batches);
+                  })
               .whenCompleteAsync((_, _) -> queuedBytes -= byteCount, context.getLoop());
     }
   }

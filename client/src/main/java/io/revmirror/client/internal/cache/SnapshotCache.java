@@ -1,5 +1,6 @@
 package io.revmirror.client.internal.cache;
 
+import io.revmirror.client.internal.sync.StreamPosition;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.codec.ByteWriter;
@@ -22,17 +23,20 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The snapshot and log that a mirror keeps for its next start. It only saves time: a missing,
+ * The snapshot and log that a mirror keeps for its next start. They only save time: a missing,
  * damaged or foreign file is ignored, as is one of another scope, and a loaded one is served only
  * after the store has confirmed it.
  */
 public final class SnapshotCache {
-  /** An engine from the cache, and the size of the log that was replayed into it. */
-  public record CachedCopy(Engine engine, long logBytes) {}
+  /** An engine from the cache, its snapshot's cluster, and the size of the replayed log. */
+  public record CachedCopy(Engine engine, UUID clusterId, long logBytes) {}
+
+  public static final String FILE_NAME = "mirror.snapshot";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotCache.class);
 
@@ -58,7 +62,7 @@ public final class SnapshotCache {
     this.environment = environment;
     this.disk = environment.getDisk();
     this.directory = directory;
-    this.path = directory.resolve("mirror.snapshot");
+    this.path = directory.resolve(FILE_NAME);
     this.workers = trackProgress(workers);
     this.parallelism = parallelism;
     lastProgressNanos = environment.nanoTime();
@@ -81,15 +85,23 @@ public final class SnapshotCache {
         .thenCompose(
             exists ->
                 exists
-                    ? loadFile(clusterIds, legacyCheck)
-                        .thenApplyAsync(this::replayLog, workers)
-                        .thenApply(Optional::of)
+                    ? loadFile(clusterIds, legacyCheck).thenApply(Optional::of)
                     : CompletableFuture.completedFuture(Optional.<CachedCopy>empty()))
         .exceptionally(
             failure -> {
               LOGGER.warn("Ignoring the cached snapshot {}: {}", path, failure.getMessage());
               return Optional.empty();
             });
+  }
+
+  /** Returns what the last writer of the directory has seen, or null if that is unknown. Blocks. */
+  public @Nullable StreamPosition readPosition() {
+    try {
+      return new PositionFiles(disk, directory).readPosition();
+    } catch (IOException e) {
+      LOGGER.warn("Cannot read the position in {}: {}", directory, e.getMessage());
+      return null;
+    }
   }
 
   /** Blocks. */
@@ -130,22 +142,25 @@ public final class SnapshotCache {
     lastProgressNanos = environment.nanoTime();
   }
 
-  private CachedCopy replayLog(Engine engine) {
+  private CachedCopy replayLog(Engine engine, UUID clusterId) {
     try {
-      return new CachedCopy(engine, createLog().replayBatches(engine, this::recordProgress));
+      return new CachedCopy(
+          engine, clusterId, createLog().replayBatches(engine, this::recordProgress));
     } catch (IOException | RuntimeException | OutOfMemoryError e) {
       engine.close();
       throw new CompletionException(e);
     }
   }
 
-  private CompletableFuture<Engine> loadFile(
+  private CompletableFuture<CachedCopy> loadFile(
       Set<UUID> clusterIds, Supplier<CompletableFuture<Void>> legacyCheck) {
     return DiskTasks.submitTask(workers, () -> SnapshotFile.openCache(disk, path))
         .thenCompose(
             file ->
                 loadEngine(file, clusterIds, legacyCheck)
-                    .whenComplete((_, _) -> closeResource(file)));
+                    .whenComplete((_, _) -> closeResource(file))
+                    .thenApplyAsync(
+                        engine -> replayLog(engine, file.getManifest().clusterId()), workers));
   }
 
   private CompletableFuture<Engine> loadEngine(

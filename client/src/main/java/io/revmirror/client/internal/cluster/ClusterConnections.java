@@ -219,11 +219,18 @@ public final class ClusterConnections {
    */
   public @Nullable RevmirrorException findHistoryMismatch() {
     String mismatch = historyMismatch;
-    return mismatch == null
-        ? null
-        : Failures.fromCode(
-            ErrorCode.HISTORY_MISMATCH,
-            mismatch + "; start the current disks, or restart the process to accept the loss");
+    if (mismatch == null) {
+      return null;
+    }
+    boolean isCached = !binding.getClusterState().getCachedPositions().isEmpty();
+    return Failures.fromCode(
+        ErrorCode.HISTORY_MISMATCH,
+        "%s; start the current disks, or %s to accept the loss"
+            .formatted(
+                mismatch,
+                isCached
+                    ? "stop the process and delete its cache directory"
+                    : "restart the process"));
   }
 
   public @Nullable RpcConnection getLeader() {
@@ -250,11 +257,11 @@ public final class ClusterConnections {
    */
   public LongPredicate createReadCheck(RpcConnection connection) {
     Topology admittedTopology = isCurrent(connection) ? connection.getTopology() : null;
-    long seenRevision = binding.getClusterState().getSeenRevision();
+    long requiredRevision = binding.getClusterState().getRequiredRevision();
     long sentNanos = context.getNanoTime();
     return revision -> {
       boolean isValid =
-          revision >= seenRevision
+          revision >= requiredRevision
               && (connection.getTopology().equals(admittedTopology) || isCurrent(connection))
               && tryRecordRevision(connection, revision);
       if (isValid) {

@@ -2,6 +2,7 @@ package io.revmirror.client.internal.cluster;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.revmirror.client.internal.CachedPosition;
 import io.revmirror.client.internal.Futures;
 import io.revmirror.client.internal.ProcessHistory;
 import io.revmirror.client.internal.ProcessHistory.ClusterState;
@@ -10,6 +11,7 @@ import io.revmirror.protocol.read.DelayProbe;
 import io.revmirror.protocol.rpc.RpcConnection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +28,8 @@ final class LeaderVerifier {
   private static final long CHECK_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
   /** {@code mismatch} is null if the check has passed. */
-  private record QuorumRead(Topology topology, @Nullable String mismatch) {}
+  private record QuorumRead(
+      Topology topology, List<CachedPosition> cachedPositions, @Nullable String mismatch) {}
 
   private final ProcessHistory process;
   private final Runnable resultHandler;
@@ -48,9 +51,11 @@ final class LeaderVerifier {
     if (topology.leaderId() == 0 || hasCheckedTopology(connection)) {
       return;
     }
-    long seenRevision = getClusterState(connection).getSeenRevision();
-    if (isOwnCluster && seenRevision == 0 && findConflict(connection) == null) {
-      recordRead(connection, new QuorumRead(topology, null));
+    ClusterState state = getClusterState(connection);
+    List<CachedPosition> cachedPositions = state.getCachedPositions();
+    long requiredRevision = state.getRequiredRevision();
+    if (isOwnCluster && requiredRevision == 0 && findConflict(connection) == null) {
+      recordRead(connection, new QuorumRead(topology, cachedPositions, null));
     } else if (pendingConnections.add(connection)) {
       Futures.addCallback(
           connection.call(new DelayProbe(), DelayProbe.class, CHECK_TIMEOUT_NANOS),
@@ -58,10 +63,10 @@ final class LeaderVerifier {
             pendingConnections.remove(connection);
             if (reply != null) {
               String mismatch =
-                  reply.revision() < seenRevision
-                      ? ProcessHistory.describeLoss(seenRevision)
+                  reply.revision() < requiredRevision
+                      ? state.describeMissingRevision(requiredRevision)
                       : findConflict(connection);
-              recordRead(connection, new QuorumRead(topology, mismatch));
+              recordRead(connection, new QuorumRead(topology, cachedPositions, mismatch));
               resultHandler.run();
             }
           });
@@ -89,6 +94,7 @@ final class LeaderVerifier {
     QuorumRead read = readsByConnection.get(connection);
     return read != null
         && read.topology().equals(connection.getTopology())
+        && read.cachedPositions().equals(getClusterState(connection).getCachedPositions())
         && (read.mismatch() != null || findConflict(connection) == null);
   }
 

@@ -59,6 +59,7 @@ final class EngineLoader {
   private final WorkerPool workers;
   private final @Nullable SnapshotCache cache;
   private final @Nullable CacheWriter cacheWriter;
+  private final @Nullable CacheBinding cacheBinding;
   private final @Nullable PeerServer peers;
   private final AtomicLong finishedDownloadBytes;
   private volatile @Nullable SnapshotDownload<Engine> download;
@@ -94,7 +95,11 @@ final class EngineLoader {
     cacheWriter =
         cacheDirectory == null || cache == null
             ? null
-            : new CacheWriter(context, cacheDirectory, cache);
+            : new CacheWriter(context, cacheDirectory, cache, this::getSeenPosition);
+    cacheBinding =
+        cacheDirectory == null || cache == null
+            ? null
+            : new CacheBinding(context.getConfig().processHistory(), cacheDirectory, cache);
   }
 
   /** Starts a load, whose future completes on the loop. One load runs at a time. */
@@ -136,6 +141,17 @@ final class EngineLoader {
             context.getLoop(),
             context.getEnvironment().getRandom(),
             () -> isServing.getAsBoolean() ? maxDelayNanos : 0));
+  }
+
+  /** See {@link CacheBinding#tryRefuseFork}. */
+  boolean tryRefuseFork(long revision) {
+    return cacheBinding != null && cacheBinding.tryRefuseFork(cluster.getClusterId(), revision);
+  }
+
+  void onCopyConfirmed() {
+    if (cacheBinding != null) {
+      cacheBinding.onCopyConfirmed();
+    }
   }
 
   void cacheBatches(List<ChangeBatch> batches) {
@@ -225,8 +241,17 @@ final class EngineLoader {
     context.getLoop().schedule(delayNanos, check);
   }
 
+  private @Nullable StreamPosition getSeenPosition() {
+    UUID clusterId = cluster.getClusterId();
+    long revision = cluster.getSeenRevision(); // The history that is loaded after it covers it.
+    return clusterId == null || cacheBinding == null || !cacheBinding.canSavePosition()
+        ? null
+        : new StreamPosition(clusterId, cluster.getHistory(), revision);
+  }
+
   private Engine resumeFromCache(SnapshotCache.CachedCopy copy) {
-    if (cacheWriter != null && !context.isClosed()) {
+    if (cacheWriter != null && cacheBinding != null && !context.isClosed()) {
+      cacheBinding.onCopyLoaded(copy);
       cacheWriter.resumeLog(copy);
     }
     return copy.engine();

@@ -220,6 +220,10 @@ public final class MirrorSync implements Replica.Observer, Subscriber, StreamedO
 
   @Override
   public void onHistoryUnavailable(RpcException cause) {
+    if (cause.getCode() == ErrorCode.HISTORY_MISMATCH
+        && loader.tryRefuseFork(replica.getRevision())) {
+      return;
+    }
     if (replica.hasServed()) {
       LOGGER.warn(
           "Reloading the mirror from revision {}: {}", replica.getRevision(), cause.getMessage());
@@ -262,6 +266,7 @@ public final class MirrorSync implements Replica.Observer, Subscriber, StreamedO
   @Override
   public void onConfirmed(boolean isFirst) {
     if (isFirst) {
+      loader.onCopyConfirmed();
       notifySubscribers(subscriber -> subscriber.onReload(replica.getRevision()));
     }
     waiters.setSyncProblem("");
@@ -270,6 +275,9 @@ public final class MirrorSync implements Replica.Observer, Subscriber, StreamedO
 
   @Override
   public void onDiverged(ProbeReply expected, ProbeReply actual) {
+    if (expected.historyHash() != actual.historyHash() && loader.tryRefuseFork(actual.revision())) {
+      return;
+    }
     state.intactEngine = null;
     replica.stopServing();
     LOGGER.error("Reloading the mirror: the store has {}, but the mirror has {}", expected, actual);

@@ -13,4 +13,11 @@ public record StreamPosition(UUID clusterId, ClusterHistory history, long revisi
   public boolean continuesCluster(UUID id) {
     return clusterId.equals(id) || history.predecessorIds().contains(id);
   }
+
+  /**
+   * Returns whether this position is at or after {@code otherRevision} of the cluster {@code id}.
+   */
+  public boolean includes(UUID id, long otherRevision) {
+    return continuesCluster(id) && otherRevision <= revision;
+  }
 }
