@@ -20,6 +20,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [node](node.md): An exception on the core loop stops the node, readiness is a recent linearizable read, and operators request a target state.
 - [rolling-upgrade](rolling-upgrade.md): Each connection negotiates its version, and new log formats start once the membership records the upgrade.
 - [supported-releases](supported-releases.md): Messages take a wire version, nodes speak to one earlier release, and the data of every release opens.
+- [version-0.7.0](version-0.7.0.md): One version step gates all fixes that the nodes must agree on.
 - [revoked-identities](revoked-identities.md): With TLS, nodes and mirrors send rows only within 2 s of a majority's confirmation, which a revocation waits out.
 
 ## Storage
@@ -137,6 +138,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [typed-encodings](typed-encodings.md): Scan each row that the mapper decodes for guessed encodings; those that the application allows fail only under an index.
 - [typed-round-trip](typed-round-trip.md): Accept a closed set of classes, and compare each put with its decoded row, field by field.
 - [typed-put](typed-put.md): A put merges only into a row that the transaction has read or guarded, and refuses to guess an object's identity.
+- [implied-members](implied-members.md): Always store the members that the mapper omits, and mark them so that set updates match with or without them.
 
 ## Interfaces and operations
 
@@ -201,6 +203,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-before-commit-holds-window](bug-before-commit-holds-window.md): `beforeCommit` actions that wrote through the same client stalled it.
 - [bug-body-ignores-own-index-change](bug-body-ignores-own-index-change.md): A transaction body still queried an index that it had dropped, and did not see one that it had created.
 - [bug-budget-cancels-healthy-calls](bug-budget-cancels-healthy-calls.md): A client that needed memory canceled other clients' responses that were still being read, and evicted healthy watches.
+- [bug-budgets-exceed-heap](bug-budgets-exceed-heap.md): Legal puts of 1 MiB stopped a majority of small nodes.
 - [bug-build-at-quota-blocks-repair](bug-build-at-quota-blocks-repair.md): At a quota, a waiting index build kept another index from being repaired.
 - [bug-bulk-close-hangs-after-error](bug-bulk-close-hangs-after-error.md): After an `OutOfMemoryError`, `BulkWriter.close()` could wait forever.
 - [bug-bulk-delete-blocks-revocation](bug-bulk-delete-blocks-revocation.md): A bulk delete at the disk quota made the first step of a revocation fail
@@ -208,6 +211,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-bulk-job-on-own-executor](bug-bulk-job-on-own-executor.md): `deletePrefix` and `BulkWriter` timed out when they were called on the last free thread of the client's executor.
 - [bug-bulk-saved-count-after-error](bug-bulk-saved-count-after-error.md): After an `OutOfMemoryError`, `BulkWriter.getSavedCount()` counted past an unsaved write, so a resumed job lost rows.
 - [bug-bulk-unique-order](bug-bulk-unique-order.md): Under a unique index, a later commit of an import overtook an earlier one, so the bad row was saved and a good one blamed.
+- [bug-busy-row-does-not-expire](bug-busy-row-does-not-expire.md): A due row stayed readable for as long as it was written.
 - [bug-busy-threads-starve-mirror](bug-busy-threads-starve-mirror.md): Open: application threads that never read can leave a mirror too little processor time, and it then refuses every read.
 - [bug-cache-load-counted-as-no-progress](bug-cache-load-counted-as-no-progress.md): `connect()` failed on every start if loading the cache directory took longer than `connectTimeout`.
 - [bug-cache-lock-after-stalled-disk](bug-cache-lock-after-stalled-disk.md): After a disk stall, a mirror released the lock of its cache directory while it still wrote there, or never.
@@ -229,8 +233,8 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-csv-line-number-too-high](bug-csv-line-number-too-high.md): A CSV import printed a resume line that was too high, and the resumed import skipped a row.
 - [bug-cursor-unused-bits](bug-cursor-unused-bits.md): A cursor with a modified last character was accepted.
 - [bug-deleted-cache-directory](bug-deleted-cache-directory.md): A running mirror never created its deleted cache directory again, so its next start downloaded a snapshot.
-- [bug-demo-signal-during-format](bug-demo-signal-during-format.md): A signal while `demo` formatted its nodes left its temporary directory.
 - [bug-demo-signal](bug-demo-signal.md): Ctrl-C on `demo` without `--json` printed `UNAVAILABLE` instead of `CLOSED`.
+- [bug-demo-signal-during-format](bug-demo-signal-during-format.md): A signal while `demo` formatted its nodes left its temporary directory.
 - [bug-distant-etcd-client](bug-distant-etcd-client.md): An etcd client could not write if its round trip exceeded 1 s or half its timeout, and hung if it had no deadline.
 - [bug-distant-mirror-starves](bug-distant-mirror-starves.md): Open: a mirror 100 to 200 ms away fails many of its transactions on hot keys.
 - [bug-divergent-node-exit-code](bug-divergent-node-exit-code.md): A node whose checkpoint belonged to another history exited with `INVALID_REQUEST` instead of `DIGEST_MISMATCH`.
@@ -251,6 +255,8 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-etcd-parsed-requests](bug-etcd-parsed-requests.md): Concurrent etcd transactions with many operations exhausted a node's heap.
 - [bug-etcd-request-logs-stack-trace](bug-etcd-request-logs-stack-trace.md): An oversized or malformed etcd request logged a stack trace.
 - [bug-etcd-watch-stream-undercharged](bug-etcd-watch-stream-undercharged.md): etcd watch streams retained about 380 MiB under the budget of 256 MiB.
+- [bug-evaluation-defect-stops-leaders](bug-evaluation-defect-stops-leaders.md): An unexpected exception in the evaluation of a commit stopped each leader in turn.
+- [bug-example-merges-encoded-names](bug-example-merges-encoded-names.md): The example server gave one subject's permission to another.
 - [bug-executor-deadlocks-client](bug-executor-deadlocks-client.md): A bounded, blocking or direct executor deadlocked the client, so futures never timed out and `close()` hung.
 - [bug-expired-leader-certificate](bug-expired-leader-certificate.md): A leader with an expired certificate stayed leader, so no new client could write although a majority had valid certificates.
 - [bug-expiry-keeps-damaged-snapshot](bug-expiry-keeps-damaged-snapshot.md): A continuous backup expired its last good snapshot, kept a damaged one and reported no loss.
@@ -280,6 +286,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-import-stops-before-invalid-byte](bug-import-stops-before-invalid-byte.md): An import stopped at a valid row, up to thousands of lines before an invalid byte.
 - [bug-increment-conflicts-through-index-query](bug-increment-conflicts-through-index-query.md): An increment conflicted if its body later queried any index over that row.
 - [bug-index-build-starves](bug-index-build-starves.md): Not reproduced: an index build takes over 90 s on saturated CPUs.
+- [bug-index-misses-omitted-member](bug-index-misses-omitted-member.md): A ready index missed a saved row whose member the mapper omits.
 - [bug-index-wait-exceeds-timeout](bug-index-wait-exceeds-timeout.md): Without a majority, `waitForIndex` with a timeout of 100 ms took the read timeout of 3 s.
 - [bug-inserts-use-quota-headroom](bug-inserts-use-quota-headroom.md): Inserts that also deleted an absent key used up the headroom, and a revocation was then refused
 - [bug-intermediate-expiry](bug-intermediate-expiry.md): Connections and resumed TLS sessions outlived an expired intermediate certificate.
@@ -288,6 +295,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-killed-import-writes-after-deletion](bug-killed-import-writes-after-deletion.md): A killed import wrote grants after their prefix deletion and its barrier had succeeded.
 - [bug-killed-restore](bug-killed-restore.md): A killed `restore` could not be repeated, and a node started on its directory without the data.
 - [bug-large-entry-elections](bug-large-entry-elections.md): Open: a large entry causes elections if it takes longer than the election timeout to reach a majority.
+- [bug-large-row-cannot-be-deleted](bug-large-row-cannot-be-deleted.md): A row with over 8 MiB of index entries could not be deleted, and delayed other expiries.
 - [bug-late-admin-requests](bug-late-admin-requests.md): A delayed `identity reinstate` undid a later revocation, and a vouch outlasted the command that sent it.
 - [bug-late-decode-failure-gives-no-reload](bug-late-decode-failure-gives-no-reload.md): A listener got no `onReload` if `getChanges` failed after `onCommit` had returned.
 - [bug-late-etcd-write](bug-late-etcd-write.md): An etcd write could commit after its timeout, and undo a delete that followed that timeout.
@@ -304,6 +312,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-missing-checkpoint-cause](bug-missing-checkpoint-cause.md): `backup` and `compact` did not name a node's full disk as the cause of their failure.
 - [bug-moving-ranges-stall-hot-key](bug-moving-ranges-stall-hot-key.md): Slow readers of ranges with moving bounds stalled a hot key for two thirds of the time.
 - [bug-no-headroom-at-default-disk-quota](bug-no-headroom-at-default-disk-quota.md): At the default disk quota there was no headroom, so the documented revocation was refused
+- [bug-number-expires-row](bug-number-expires-row.md): A row with `"expiresAt": -1.0` was saved and then deleted at once.
 - [bug-obsolete-log-refuses-writes-during-download](bug-obsolete-log-refuses-writes-during-download.md): A restarted follower's obsolete log stopped growing writes during its snapshot download
 - [bug-one-invalid-node-certificate](bug-one-invalid-node-certificate.md): One node with an expired certificate made every administrative command fail, `identity revoke` and `backup` included.
 - [bug-other-rows-split-shared-cooldown](bug-other-rows-split-shared-cooldown.md): Open: frequent writes to other rows let slow range readers exceed their quarter of a hot key.
@@ -313,6 +322,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-page-counts-retain-start-keys](bug-page-counts-retain-start-keys.md): Descending etcd ranges with long start keys exhausted a node's heap.
 - [bug-partial-message-as-silence](bug-partial-message-as-silence.md): A partly received message counted as silence, so one large commit kept mirrors on a slow link `STALE` for good.
 - [bug-partial-renewal-not-reported](bug-partial-renewal-not-reported.md): `certs renew A B` did not report that it had renewed A when B failed.
+- [bug-patch-replaces-row](bug-patch-replaces-row.md): A quoted patch replaced the whole row.
 - [bug-peer-dial-accepts-any-role](bug-peer-dial-accepts-any-role.md): A node sent its log to a listener whose certificate had the role `reader`.
 - [bug-pinned-snapshot-stale](bug-pinned-snapshot-stale.md): A `StoreClient` pinned a snapshot that could be more than 2 s stale if the node's reply was delayed.
 - [bug-plan-file-not-durable](bug-plan-file-not-durable.md): The file of `revert --save-plan` vanished in a power loss, and a failure left a partial plan.
@@ -323,8 +333,11 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-range-read-starves](bug-range-read-starves.md): A transaction that read a range or an index entry never committed while one row in it was hot.
 - [bug-read-burst-not-retryable](bug-read-burst-not-retryable.md): A burst of reads on a `StoreClient` failed with the non-retryable `LIMIT_EXCEEDED`.
 - [bug-read-error-stops-start](bug-read-error-stops-start.md): Open: a read error in a checkpoint, log segment or state file stops every start of the node.
+- [bug-read-goes-back-after-rejection](bug-read-goes-back-after-rejection.md): A read went back after a rejection.
+- [bug-refusal-after-first-commit](bug-refusal-after-first-commit.md): An etcd call that had committed was reported as not applied.
 - [bug-reinstate-with-silent-node](bug-reinstate-with-silent-node.md): Not reproduced: `identity reinstate` was suspected to fail on every attempt while one node is silent.
 - [bug-renewal-of-copied-certificate](bug-renewal-of-copied-certificate.md): `certs renew` wrote an admin key into the directory of a reader that held a copy of the admin's public certificate.
+- [bug-renumbering-merges-revisions](bug-renumbering-merges-revisions.md): Three clients held one lock after a `recover` that lost nothing.
 - [bug-repeated-increments-too-large](bug-repeated-increments-too-large.md): Open: a transaction with 1,100 increments of one 15 KB row fails with `COMMIT_TOO_LARGE`.
 - [bug-resolve-inside-body](bug-resolve-inside-body.md): `resolveCommit` and `waitForPropagation` worked inside a transaction body.
 - [bug-restore-confirms-omitted-revision](bug-restore-confirms-omitted-revision.md): After a restore, a barrier or minimum revision confirmed a commit that the backup lacked.
@@ -335,6 +348,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-revert-after-empty-etcd-delete](bug-revert-after-empty-etcd-delete.md): `revert --yes` restored a grant whose revocation through the etcd API had found no row.
 - [bug-revert-after-undone-revert](bug-revert-after-undone-revert.md): After a revert had been reverted, repeating it reported that the job's rows needed no change.
 - [bug-revert-after-unrelated-delete](bug-revert-after-unrelated-delete.md): After a job deleted a whole table, one delete in the next table made `revert` skip every row.
+- [bug-revert-outlives-expiry](bug-revert-outlives-expiry.md): `revert` made leased rows permanent, and kept a grant that a job had extended.
 - [bug-revert-slow-beside-etcd-writers](bug-revert-slow-beside-etcd-writers.md): Open: steady etcd updates of an integer or instant index slow a revert into it.
 - [bug-revert-with-damaged-snapshot](bug-revert-with-damaged-snapshot.md): `revert` failed on a damaged snapshot for which an earlier one could substitute.
 - [bug-revert-with-truncated-segment](bug-revert-with-truncated-segment.md): With a truncated segment, `revert` left a job's rows and counted them as needing no change.
@@ -345,6 +359,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-scan-conflicts-with-prefix-deletion](bug-scan-conflicts-with-prefix-deletion.md): A transaction that scanned from the first key conflicted with every prefix deletion.
 - [bug-server-early-signal](bug-server-early-signal.md): `server` exited with 1 and `CLOSED` on a SIGTERM while it parsed its options.
 - [bug-session-outcomes-unbounded](bug-session-outcomes-unbounded.md): The outcomes of closed clients grew until no node could download a checkpoint, and then until every checkpoint failed and filled the disk.
+- [bug-set-removal-misses-element](bug-set-removal-misses-element.md): `removeFromSet` succeeded and the element stayed.
 - [bug-signal-after-file-creation](bug-signal-after-file-creation.md): A signalled `export` or `backup` exited with 1 although its complete file existed.
 - [bug-simulation-depends-on-cores](bug-simulation-depends-on-cores.md): A simulation seed's events depended on the number of cores, and seed 4301448 failed on six.
 - [bug-stack-overflow-pins-memory](bug-stack-overflow-pins-memory.md): A `StackOverflowError` in a read callback left a mirror with unbounded memory, an endless reload and a `close()` that hung.
@@ -358,11 +373,12 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-stop-with-stalled-disk](bug-stop-with-stalled-disk.md): A node with a stalled disk never exited after SIGTERM.
 - [bug-stopped-voters-keep-disk-quota](bug-stopped-voters-keep-disk-quota.md): Two voters that stopped at the disk quota blocked all inserts, even into an empty store
 - [bug-timed-out-id-expires](bug-timed-out-id-expires.md): An id that `orTimeout` reported as unknown resolved to `OUTCOME_EXPIRED` within minutes instead of 24 hours.
+- [bug-token-of-deposed-leader](bug-token-of-deposed-leader.md): A deposed leader's token let an etcd write commit 30 s late.
 - [bug-transaction-start-error-loses-id](bug-transaction-start-error-loses-id.md): If the start of a bulk commit threw an `OutOfMemoryError`, `getUnresolvedTransactionIds()` omitted a commit that could still be saved.
 - [bug-transfer-to-partitioned-voter](bug-transfer-to-partitioned-voter.md): `transfer-leadership` to a voter that reached no majority left the cluster without a leader until its timeout.
-- [bug-two-clusters-with-one-id](bug-two-clusters-with-one-id.md): Copies of the data directories formed a second cluster with the same id, and one of its disks stopped the original.
 - [bug-tsv-export-has-commas](bug-tsv-export-has-commas.md): `export x.tsv` wrote commas.
 - [bug-tutorial-revocation-at-quota](bug-tutorial-revocation-at-quota.md): The tutorial's `revokeUser` failed at a quota.
+- [bug-two-clusters-with-one-id](bug-two-clusters-with-one-id.md): Copies of the data directories formed a second cluster with the same id, and one of its disks stopped the original.
 - [bug-two-common-names](bug-two-common-names.md): A certificate with the subject `CN=alice,CN=Users,...` got the name `Users`, so revoking `alice` had no effect.
 - [bug-uncommitted-id-expires-early](bug-uncommitted-id-expires-early.md): Open: an uncommitted id can resolve to `OUTCOME_EXPIRED` although its history is retained, if its session is older than the log.
 - [bug-untrue-command-results](bug-untrue-command-results.md): Some commands printed untrue messages or exit codes.

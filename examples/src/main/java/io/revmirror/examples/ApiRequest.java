@@ -17,7 +17,8 @@ final class ApiRequest {
 
   ApiRequest(HttpExchange exchange) {
     this.exchange = exchange;
-    this.segments = List.of(exchange.getRequestURI().getPath().substring(1).split("/", -1));
+    this.segments =
+        List.of(requireUtf8(exchange.getRequestURI().getPath()).substring(1).split("/", -1));
   }
 
   /** Returns the method and the path with its ids as {@code *}, such as {@code PUT /routes/*}. */
@@ -51,6 +52,15 @@ final class ApiRequest {
         .flatMap(query -> Arrays.stream(query.split("&", -1)))
         .filter(pair -> pair.startsWith(name + "="))
         .map(pair -> URLDecoder.decode(pair.substring(name.length() + 1), UTF_8))
+        .map(ApiRequest::requireUtf8)
         .findFirst();
+  }
+
+  /** The decoders replace all invalid bytes with one character, which would merge two names. */
+  private static String requireUtf8(String decoded) {
+    if (decoded.contains("\uFFFD")) {
+      throw new IllegalArgumentException("'" + decoded + "' is not percent-encoded UTF-8");
+    }
+    return decoded;
   }
 }

@@ -87,6 +87,13 @@ class ApiServerTest {
   }
 
   @Test
+  void nameInAnotherEncodingIsRefused() throws Exception {
+    assertThat(sendRequest(first, "PUT", "/permissions/M%FCller/1").statusCode()).isEqualTo(400);
+    assertThat(sendRequest(first, "GET", "/devices?owner=M%F6ller").statusCode()).isEqualTo(400);
+    assertThat(sendRequest(first, "PUT", "/permissions/M%C3%BCller/1").statusCode()).isEqualTo(200);
+  }
+
+  @Test
   void transferRespectsTheQuota() throws Exception {
     sendRequest(first, "PUT", "/devices/truck-1?owner=acme");
     sendRequest(first, "PUT", "/devices/truck-2?owner=globex");
