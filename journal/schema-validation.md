@@ -3,6 +3,8 @@
 **Problem.** A job misspelled `expiresAt`, and a permission check granted access years after that date. The store must reject such a row from any writer,
 without letting a schema or a value stall the leader.
 
+Patterns and six formats have since been replaced; see [the bug](bug-schema-accepts-invalid-rows.md).
+
 ## The library
 
 networknt's `json-schema-validator` 2.0.8 is maintained, implements 2020-12 and uses the Jackson 2 that the project has; its 3.x line needs Jackson 3. No other library was run.

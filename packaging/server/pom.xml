@@ -40,6 +40,16 @@
           <execution>
             <id>relocate</id>
             <configuration>
+              <!-- Schemas need ICU's character properties, and none of its locale data. -->
+              <filters combine.children="append">
+                <filter>
+                  <artifact>com.ibm.icu:icu4j</artifact>
+                  <excludes>
+                    <exclude>com/ibm/icu/impl/data/icudata/*/*</exclude>
+                    <exclude>**/*.res</exclude>
+                  </excludes>
+                </filter>
+              </filters>
               <!-- The schema validator uses the relocated jackson-core, so it needs its own databind. -->
               <relocations combine.children="append">
                 <relocation>
@@ -63,6 +73,10 @@
                   <shadedPattern>io.revmirror.shaded.com.google.re2j</shadedPattern>
                 </relocation>
                 <relocation>
+                  <pattern>com.ibm.icu</pattern>
+                  <shadedPattern>io.revmirror.shaded.com.ibm.icu</shadedPattern>
+                </relocation>
+                <relocation>
                   <pattern>^jsv-messages</pattern>
                   <shadedPattern>revmirror-jsv-messages</shadedPattern>
                   <rawString>true</rawString>
@@ -80,6 +94,7 @@
               <include>com.fasterxml.jackson.core:jackson-annotations</include>
               <include>com.fasterxml.jackson.core:jackson-databind</include>
               <include>com.google.re2j:re2j</include>
+              <include>com.ibm.icu:icu4j</include>
               <include>com.networknt:json-schema-validator</include>
             </includes>
           </artifactSet>

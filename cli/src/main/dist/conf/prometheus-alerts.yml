@@ -124,3 +124,9 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "A row has been due for {{ $value | humanizeDuration }} by the clock of {{ $labels.instance }}, and can still be read. Check the clocks and the disks."
+
+      - alert: RevmirrorSchemaViolated
+        expr: max by (job) (revmirror_schemas_violated) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "Rows that an earlier release saved violate a schema in force. `revmirror schema list` names them."

@@ -114,12 +114,22 @@ class CompatibilityTest {
     }
   }
 
+  /** One process cannot open two copies of this store, since each commits its schema's upgrade. */
   @Test
-  void mirrorListsTheSchemaThatItsCacheOmits() throws IOException {
+  void mirrorStartsFromACacheThatOmitsASchemaOnlyOnceThatIsDropped() throws IOException {
     extractArchive("0.5.0-cache-omits-schema");
-    try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 1);
-        Mirror mirror = connectCachedMirror(cluster)) {
-      assertThat(mirror.listSchemas().value()).hasSize(1);
+    try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 1)) {
+      try (Mirror mirror = connectCachedMirror(cluster)) {
+        assertThat(mirror.listSchemas().value()).hasSize(1);
+      }
+
+      runForJson(cluster, "schema drop devices/");
+      directory = directory.resolve("second-copy");
+      extractArchive("0.5.0-cache-omits-schema");
+      try (Mirror mirror = connectCachedMirror(cluster)) {
+        assertThat(mirror.listSchemas().value()).isEmpty();
+        assertThat(mirror.getStatistics().snapshotBytes()).as("bytes downloaded").isZero();
+      }
     }
   }
 
@@ -131,18 +141,6 @@ class CompatibilityTest {
       assertThat(mirror.read(View::listIndexes).value())
           .filteredOn(index -> index.spec().expiring())
           .hasSize(1);
-    }
-  }
-
-  @Test
-  void mirrorStartsFromACacheWhoseOmittedSchemaIsDropped() throws IOException {
-    extractArchive("0.5.0-cache-omits-schema");
-    try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 1)) {
-      runForJson(cluster, "schema drop devices/");
-      try (Mirror mirror = connectCachedMirror(cluster)) {
-        assertThat(mirror.listSchemas().value()).isEmpty();
-        assertThat(mirror.getStatistics().snapshotBytes()).as("bytes downloaded").isZero();
-      }
     }
   }
 

@@ -232,7 +232,8 @@ public interface Client extends AutoCloseable {
    * Requires every row whose raw key starts with {@code prefix} to satisfy the JSON Schema 2020-12
    * {@code document}. It waits until the store has checked the existing rows, and returns a
    * revision at which the schema is in force. Meanwhile, writes must satisfy both it and the one it
-   * replaces. Setting the text that is in force changes nothing and needs no admin role.
+   * replaces. Any role may set the text that is in force, which returns without a check. An admin
+   * thereby also ends a running or failed check of another text, and restarts a failed recheck.
    *
    * @throws RejectedException with {@code INVALID_VALUE} if {@code document} is refused or existing
    *     rows violate it. The message names up to 100 of them, and the previous schema remains.

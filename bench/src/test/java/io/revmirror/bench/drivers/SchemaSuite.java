@@ -18,7 +18,10 @@ final class SchemaSuite {
         new ObjectMapper().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
     Map<String, Integer> counts = new TreeMap<>();
     for (String file : files) {
-      for (JsonNode group : mapper.readTree(new File(file))) {
+      for (JsonNode group : mapper.readTree(new File(file)).get("tests")) {
+        if (!appliesTo2020(group) || group.path("tags").toString().contains("format-annotation")) {
+          continue;
+        }
         String name = Path.of(file).getFileName() + ": " + group.get("description").asText();
         try {
           CompiledSchema schema = CompiledSchema.compileDocument(group.get("schema").toString());
@@ -38,5 +41,20 @@ final class SchemaSuite {
       }
     }
     IO.println(counts);
+  }
+
+  /** The group's {@code compatibility} lists ascending constraints, such as "=3,7,<=2020". */
+  private static boolean appliesTo2020(JsonNode group) {
+    boolean applies = !group.has("compatibility");
+    for (String constraint : group.path("compatibility").asText("3").split(",", -1)) {
+      int release = Integer.parseInt(constraint.replaceAll("\\D", ""));
+      if (constraint.startsWith("<=")) {
+        applies =
+            release >= 2020 && (applies || group.get("compatibility").asText().startsWith("<="));
+      } else {
+        applies |= constraint.startsWith("=") ? release == 2020 : release <= 2020;
+      }
+    }
+    return applies;
   }
 }

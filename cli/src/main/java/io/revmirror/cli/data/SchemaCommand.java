@@ -18,11 +18,14 @@ import io.revmirror.client.CommitResult;
 import io.revmirror.client.ReadResult;
 import io.revmirror.client.RejectedException;
 import io.revmirror.client.Table;
+import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.SchemaDefinition;
 import io.revmirror.engine.model.SchemaDefinition.Check;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -67,11 +70,20 @@ final class SchemaCommand {
       var _ = DocumentReader.parseDocument(file, document, SYNTAX_READER, JsonNode.class);
       long rowCount = getClient().read(view -> view.count(Table.RAW.selectPrefix(prefix))).value();
       CommitResult<?> result = setSchema(document, rowCount);
+      if (getClient().listSchemas().value().stream().anyMatch(this::hasRecheck)) {
+        getErrorOutput()
+            .println("rows that 0.6.0 saved may violate it; `schema list` shows their recheck");
+      }
       printResult(
           new Summary(result.revision(), rowCount),
           TerminalText.escapeControlCharacters(
               "the schema of prefix '%s' is in force at revision %d, for %d rows"
                   .formatted(prefix, result.revision(), rowCount)));
+    }
+
+    private boolean hasRecheck(SchemaDefinition schema) {
+      return Arrays.equals(schema.prefix(), Keys.fromString(prefix))
+          && schema.recheck().isPresent();
     }
 
     private CommitResult<?> setSchema(String document, long rowCount) {
@@ -117,25 +129,37 @@ final class SchemaCommand {
   static final class ListCommand extends Subcommand {
     record Result(long revision, List<Description> schemas) {}
 
-    /** {@code state} is that of the last {@code schema set}: in_force, checking or failed. */
+    /**
+     * {@code state} is checking or failed, if that is the state of the last {@code schema set}.
+     * Otherwise it is {@code recheckState}, or in_force.
+     *
+     * @param recheckState rechecking or violated, until the rows that 0.6.0 saved are all valid
+     */
     record Description(
         String prefix,
         String state,
         @Nullable String document,
         @Nullable String proposedDocument,
         @Nullable Long checkedRowCount,
-        List<String> violations) {
+        List<String> violations,
+        @Nullable String recheckState,
+        List<String> recheckViolations) {
       static Description fromDefinition(SchemaDefinition schema) {
+        Optional<String> recheckState =
+            schema.recheck().map(recheck -> recheck.hasFailed() ? "violated" : "rechecking");
         return new Description(
             TerminalText.formatBytes(schema.prefix()),
             schema
                 .check()
                 .map(check -> check.hasFailed() ? "failed" : "checking")
+                .or(() -> recheckState)
                 .orElse("in_force"),
             schema.document().orElse(null),
             schema.check().map(Check::document).orElse(null),
-            schema.check().map(Check::checkedRowCount).orElse(null),
-            schema.check().map(Check::violations).orElse(List.of()));
+            schema.check().or(schema::recheck).map(Check::checkedRowCount).orElse(null),
+            schema.check().map(Check::violations).orElse(List.of()),
+            recheckState.orElse(null),
+            schema.recheck().map(Check::violations).orElse(List.of()));
       }
 
       String toText() {
@@ -144,10 +168,22 @@ final class SchemaCommand {
                 ? "in force"
                 : "%s after %d rows; %s schema is in force"
                     .formatted(state, checkedRowCount, document == null ? "no" : "the previous");
-        return "prefix '%s'  %s".formatted(prefix, summary)
-            + violations.stream()
-                .map(violation -> "\n  " + TerminalText.escapeControlCharacters(violation))
-                .collect(joining());
+        String text = "prefix '%s'  %s".formatted(prefix, summary) + formatLines(violations);
+        if (recheckState == null) {
+          return text;
+        }
+        return text
+            + (recheckState.equals("violated")
+                ? "\n  violated by rows that 0.6.0 saved. Correct or delete them, then run `schema set`"
+                    + " with the text in force:"
+                : "\n  rechecking the rows that 0.6.0 saved")
+            + formatLines(recheckViolations);
+      }
+
+      private static String formatLines(List<String> violations) {
+        return violations.stream()
+            .map(violation -> "\n  " + TerminalText.escapeControlCharacters(violation))
+            .collect(joining());
       }
     }
 

@@ -9,6 +9,7 @@ import io.revmirror.engine.lease.LeaseTable;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.PrefixEntry;
+import io.revmirror.engine.model.SchemaDefinition;
 import io.revmirror.server.service.StoreService;
 import io.revmirror.server.validation.CommitException;
 import java.time.Duration;
@@ -38,6 +39,11 @@ final class RuleMetrics {
                 .description("Prefixes by the state of the last schema that was set for them")
                 .tag("state", tag)
                 .register(registry));
+    Gauge.builder(
+            "revmirror.schemas.violated",
+            () -> readView(service, RuleMetrics::countViolatedSchemas))
+        .description("Schemas in force that rows of an earlier release violate")
+        .register(registry);
     Gauge.builder("revmirror.expiry.due.rows", () -> readView(service, RuleMetrics::countDueRows))
         .description("Rows that are due by this node's clock, and not yet deleted")
         .register(registry);
@@ -67,8 +73,14 @@ final class RuleMetrics {
   }
 
   private static long countSchemas(EngineView view, PrefixEntry.Status status) {
-    return view.getCatalog().prefixes().listEntries(PrefixEntry.Kind.SCHEMA).stream()
+    return SchemaDefinition.listSchemaEntries(view.getCatalog().prefixes()).stream()
         .filter(entry -> entry.status() == status)
+        .count();
+  }
+
+  private static long countViolatedSchemas(EngineView view) {
+    return SchemaDefinition.listRecheckEntries(view.getCatalog().prefixes()).stream()
+        .filter(entry -> entry.status() == PrefixEntry.Status.FAILED)
         .count();
   }
 

@@ -19,7 +19,9 @@ class PrefixCatalogFuzzTest {
     PrefixCatalog.encodeCarrier(
             List.of(
                 PrefixEntry.ofKeyspace(prefix),
-                new SchemaDefinition(prefix, Optional.of("true"), Optional.of(check)).toEntry()))
+                new SchemaDefinition(
+                        prefix, Optional.of("true"), Optional.of(check), false, Optional.of(check))
+                    .toEntry()))
         .writeTo(writer);
 
     Mutations.assertRejectedOrAccepted(

@@ -102,6 +102,18 @@ class SpringBoot3Test {
   }
 
   @Test
+  void checksSchemasWithTheRelocatedUnicodeTables() {
+    Table<String> hosts = Table.ofStrings("hosts/");
+    mirror.setSchema(
+        "hosts/",
+        "{\"format\":\"hostname\",\"pattern\":\"^[^\\\\p{Emoji}\\\\p{CWKCF}\\\\p{Bidi_M}\\\\p{scx=Greek}]+$\"}");
+
+    mirror.put(hosts, "valid", "\"xn--bcher-kva\"");
+    assertThatThrownBy(() -> mirror.put(hosts, "invalid", "\"xn--a\""))
+        .hasMessageContaining("#/format");
+  }
+
+  @Test
   void bindsInstants() {
     Event event = new Event(Instant.ofEpochSecond(1_800_000_000, 5));
     for (Table<Event> events : createTables("events/", Event.class)) {

@@ -285,7 +285,7 @@ public final class CommitPipeline {
       hotEntries.decayCounts(sessions.advanceClock());
       sessions.expireSessions();
       backfill.scheduleStep();
-      schemaChecker.scheduleRound();
+      schemaChecker.scheduleRound(pending.isClusterUpgraded());
       scheduler.tick();
     }
   }

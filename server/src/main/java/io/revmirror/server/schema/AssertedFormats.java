@@ -13,9 +13,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The values of {@code format} that a schema may use. Each is asserted, not only annotated. Times
- * and addresses follow the grammars of RFC 3339 and RFC 5321, because the library's checks accept
- * trailing text and refuse top-level domains that it does not list.
+ * The values of {@code format} that a schema may use. Each is asserted, not only annotated, by the
+ * grammar of its RFC. The library's checks deviate from those, so only the legacy rules use them.
  */
 final class AssertedFormats {
   /** The length of the longest email address. It bounds the recursion of the patterns. */
@@ -34,13 +33,11 @@ final class AssertedFormats {
       Pattern.compile(
           "P((\\d+Y(\\d+M(\\d+D)?)?|\\d+M(\\d+D)?|\\d+D)(%1$s)?|%1$s|\\d+W)"
               .formatted(DURATION_TIME));
-  private static final String ATOM = "[\\w!#$%&'*+/=?^`{|}~-]++";
-  private static final Pattern EMAIL =
-      Pattern.compile(
-          "(?:%1$s(?:\\.%1$s)*+|\"(?:[ !#-\\[\\]-~]|\\\\[ -~])*+\")@(?:\\[IPv6:(.+)\\]|\\[(.+)\\]|(.+))"
-              .formatted(ATOM));
+  private static final Pattern UUID =
+      Pattern.compile("\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
 
   private static final List<Format> FORMATS = createFormats();
+  private static final List<Format> LEGACY_FORMATS = createLegacyFormats();
 
   private record NamedFormat(String name, BiPredicate<ExecutionContext, String> predicate)
       implements Format {
@@ -56,7 +53,7 @@ final class AssertedFormats {
 
     @Override
     public boolean matches(ExecutionContext context, String value) {
-      // A URI is parsed in linear time, without a pattern.
+      // A URI is parsed in linear time, without recursion.
       return (value.length() <= MAX_LENGTH || name.startsWith("uri"))
           && predicate.test(context, value);
     }
@@ -64,8 +61,8 @@ final class AssertedFormats {
 
   private AssertedFormats() {}
 
-  static List<Format> listFormats() {
-    return FORMATS;
+  static List<Format> listFormats(boolean hasLegacyRules) {
+    return hasLegacyRules ? LEGACY_FORMATS : FORMATS;
   }
 
   static void requireSupported(JsonNode name) {
@@ -73,15 +70,35 @@ final class AssertedFormats {
     if (!names.contains(name.asText())) {
       throw new SchemaException("format " + name + " is not one of " + names);
     }
+    if (List.of("email", "hostname").contains(name.asText())) {
+      var _ = Hostnames.isHostname("xn--bcher-kva"); // Loads ICU's tables before the first write.
+    }
   }
 
-  private static List<Format> createFormats() {
+  private static List<Format> createTimeFormats() {
     List<Format> formats = new ArrayList<>();
     formats.add(new NamedFormat("date", (_, text) -> isDate(text)));
     formats.add(new NamedFormat("time", (_, text) -> isTime(text)));
     formats.add(new NamedFormat("date-time", (_, text) -> isDateTime(text)));
     formats.add(new NamedFormat("duration", (_, text) -> DURATION.matcher(text).matches()));
-    formats.add(new NamedFormat("email", AssertedFormats::isEmail));
+    return formats;
+  }
+
+  private static List<Format> createFormats() {
+    List<Format> formats = createTimeFormats();
+    formats.add(new NamedFormat("email", (_, text) -> AddressFormats.isEmail(text)));
+    formats.add(new NamedFormat("hostname", (_, text) -> Hostnames.isHostname(text)));
+    formats.add(new NamedFormat("ipv4", (_, text) -> AddressFormats.isIpv4(text)));
+    formats.add(new NamedFormat("ipv6", (_, text) -> AddressFormats.isIpv6(text)));
+    formats.add(new NamedFormat("uri", (_, text) -> AddressFormats.isUri(text, true)));
+    formats.add(new NamedFormat("uri-reference", (_, text) -> AddressFormats.isUri(text, false)));
+    formats.add(new NamedFormat("uuid", (_, text) -> UUID.matcher(text).matches()));
+    return List.copyOf(formats);
+  }
+
+  private static List<Format> createLegacyFormats() {
+    List<Format> formats = createTimeFormats();
+    formats.add(new NamedFormat("email", AssertedFormats::isLegacyEmail));
     for (String name : List.of("hostname", "ipv4", "ipv6", "uri", "uri-reference", "uuid")) {
       formats.add(new NamedFormat(name, findLibraryFormat(name)::matches));
     }
@@ -126,9 +143,10 @@ final class AssertedFormats {
         + Integer.parseInt(time.group(hourGroup + 1));
   }
 
-  private static boolean isEmail(ExecutionContext context, String text) {
-    Matcher email = EMAIL.matcher(text);
-    if (!email.matches()) {
+  private static boolean isLegacyEmail(ExecutionContext context, String text) {
+    Matcher email = AddressFormats.EMAIL.matcher(text);
+    if (!email.matches()
+        || (email.group(1) != null && !text.endsWith("IPv6:" + email.group(1) + "]"))) {
       return false;
     }
     int group = email.group(1) != null ? 1 : email.group(2) != null ? 2 : 3;

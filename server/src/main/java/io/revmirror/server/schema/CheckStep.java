@@ -9,10 +9,11 @@ import io.revmirror.engine.model.SchemaDefinition.Check;
 import io.revmirror.engine.model.StoredRow;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks the next existing rows against a proposed schema.
+ * Checks the next existing rows against a schema.
  *
  * <p>Safety (P14): the rows may be of any revision at which the check is running. Every later write
  * has had to satisfy the schema, so a row that passes here stays valid.
@@ -30,24 +31,26 @@ public final class CheckStep implements RowVisitor {
   private long costNanos;
   private byte @Nullable [] nextKey;
 
-  private CheckStep(byte[] prefix, Check check) {
-    this.prefix = prefix;
-    schema = CompiledSchema.compileDocument(check.document());
+  private CheckStep(SchemaDefinition definition, Check check) {
+    prefix = definition.prefix();
+    schema = CompiledSchema.ofStoredDocument(check.document(), definition.hasLegacyRules());
     violations = new ArrayList<>(check.violations());
     checkedRowCount = check.checkedRowCount();
   }
 
-  /** Returns {@code definition} after its running check has advanced, failed or passed. */
-  public static SchemaDefinition advanceCheck(SchemaDefinition definition, RowReader rows) {
-    Check check = definition.getRunningCheck().orElseThrow();
-    byte[] prefix = definition.prefix();
-    CheckStep step = new CheckStep(prefix, check);
-    rows.scanRows(new KeyRange(check.cursor(), Keys.getPrefixEnd(prefix)), false, step);
+  /**
+   * Takes the running check or recheck of {@code definition}. Returns it after it has advanced or
+   * failed, or nothing if it has passed.
+   */
+  public static Optional<Check> advanceCheck(
+      SchemaDefinition definition, Check check, RowReader rows) {
+    CheckStep step = new CheckStep(definition, check);
+    rows.scanRows(new KeyRange(check.cursor(), Keys.getPrefixEnd(step.prefix)), false, step);
     byte[] nextKey = step.nextKey;
     if (nextKey == null && step.violations.isEmpty()) {
-      return SchemaDefinition.ofDocument(prefix, check.document());
+      return Optional.empty();
     }
-    return definition.withCheck(
+    return Optional.of(
         new Check(
             check.id(),
             check.document(),

@@ -9,8 +9,8 @@ import java.util.ArrayDeque;
 import java.util.regex.Matcher;
 
 /**
- * An ECMA-262 pattern that RE2/J matches, in time linear in the input. The constructs whose meaning
- * differs between the two are rewritten, and those that RE2/J lacks are refused.
+ * A pattern under the legacy rules: translated for RE2/J, exactly as in 0.6.0. Its answers can
+ * differ from those of {@link EcmaPattern}, and must not change while a node of 0.6.0 can lead.
  */
 final class LinearPattern implements RegularExpression {
   private static final int MAX_PATTERN_LENGTH = 1024;

@@ -20,7 +20,7 @@ final class RecentResults {
 
   private static final int MAX_VALUE_BYTES = 32 << 10;
 
-  private record Slot(CompiledSchema schema, byte[] value, CompiledSchema.Result result) {}
+  private record Slot(long schemaId, byte[] value, CompiledSchema.Result result) {}
 
   private static final AtomicReferenceArray<Slot> SLOTS =
       new AtomicReferenceArray<>(SLOT_COUNT + LARGE_SLOT_COUNT);
@@ -28,26 +28,25 @@ final class RecentResults {
   private RecentResults() {}
 
   /** See {@link CompiledSchema#checkValue}. {@code value} must not change afterward. */
-  @SuppressWarnings("ReferenceEquality") // Equal documents share one compilation.
   static CompiledSchema.Result checkValue(CompiledSchema schema, byte[] value, long limitNanos) {
     if (value.length > MAX_VALUE_BYTES) {
       return schema.checkValue(value, limitNanos);
     }
-    int hash = Arrays.hashCode(value) + System.identityHashCode(schema);
+    int hash = Arrays.hashCode(value) + Long.hashCode(schema.getId());
     int index =
         value.length <= MAX_SMALL_VALUE_BYTES
             ? Math.floorMod(hash, SLOT_COUNT)
             : SLOT_COUNT + Math.floorMod(hash, LARGE_SLOT_COUNT);
     Slot slot = SLOTS.getAcquire(index);
     if (slot != null
-        && slot.schema() == schema
+        && slot.schemaId() == schema.getId()
         && slot.result().costNanos() <= limitNanos
         && Arrays.equals(slot.value(), value)) {
       return slot.result();
     }
     CompiledSchema.Result result = schema.checkValue(value, limitNanos);
     if (result.costNanos() <= limitNanos) {
-      SLOTS.setRelease(index, new Slot(schema, value, result));
+      SLOTS.setRelease(index, new Slot(schema.getId(), value, result));
     }
     return result;
   }

@@ -4,7 +4,10 @@ import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.PrefixCatalog;
 import io.revmirror.engine.model.SchemaDefinition;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,23 +17,23 @@ import org.jspecify.annotations.Nullable;
 public final class RowSchemas {
   private static final CompiledSchema.Result NO_CHECK = new CompiledSchema.Result(0, null);
 
-  /**
-   * Compiles at the first use, so that a change of the catalog costs the consensus thread little.
-   */
+  /** Hashes its document at the first use, so that a change of the catalog costs little. */
   private static final class Rule {
     private final byte[] prefix;
     private final String document;
+    private final boolean hasLegacyRules;
     private volatile @Nullable CompiledSchema compiled;
 
-    Rule(byte[] prefix, String document) {
-      this.prefix = prefix;
+    Rule(SchemaDefinition definition, String document) {
+      this.prefix = definition.prefix();
+      this.hasLegacyRules = definition.hasLegacyRules();
       this.document = document;
     }
 
     CompiledSchema getSchema() {
       CompiledSchema schema = compiled;
       if (schema == null) {
-        schema = CompiledSchema.compileDocument(document);
+        schema = CompiledSchema.ofStoredDocument(document, hasLegacyRules);
         compiled = schema;
       }
       return schema;
@@ -43,11 +46,10 @@ public final class RowSchemas {
   public RowSchemas(PrefixCatalog catalog) {
     this.catalog = catalog;
     for (SchemaDefinition definition : SchemaDefinition.listDefinitions(catalog)) {
-      byte[] prefix = definition.prefix();
-      definition.document().ifPresent(document -> rules.add(new Rule(prefix, document)));
+      definition.document().ifPresent(document -> rules.add(new Rule(definition, document)));
       definition
           .getRunningCheck()
-          .ifPresent(check -> rules.add(new Rule(prefix, check.document())));
+          .ifPresent(check -> rules.add(new Rule(definition, check.document())));
     }
   }
 
@@ -61,9 +63,43 @@ public final class RowSchemas {
     return rules.isEmpty();
   }
 
-  /** Compiles every schema. The compilations stay shared while this object is reachable. */
-  public void compileAll() {
-    rules.forEach(Rule::getSchema);
+  /** Returns the share of this process's heap that compiled schemas may take. */
+  public static long getMaxHeapBytes() {
+    return SchemaCache.SHARED.getCapacityBytes();
+  }
+
+  /** Compiles the schemas, as far as they fit into {@link #getMaxHeapBytes}. */
+  void preloadCompilations() {
+    var _ = fitsHeap(rules.stream().map(Rule::getSchema).toList());
+  }
+
+  /**
+   * Returns whether {@code prefix} may get the schema {@code proposed}: all schemas then fit into
+   * {@link #getMaxHeapBytes}, or need no more than now. It may have to compile them.
+   */
+  public boolean hasRoomFor(byte[] prefix, CompiledSchema proposed) {
+    long proposedBytes = proposed.estimateHeapBytes();
+    List<CompiledSchema> remaining = new ArrayList<>(List.of(proposed));
+    for (Rule rule : rules) {
+      if (!Arrays.equals(rule.prefix, prefix)) {
+        remaining.add(rule.getSchema());
+      } else if (proposedBytes <= rule.getSchema().estimateHeapBytes()) {
+        return true;
+      }
+    }
+    return fitsHeap(remaining);
+  }
+
+  private static boolean fitsHeap(List<CompiledSchema> schemas) {
+    Set<CompiledSchema> counted = new HashSet<>();
+    long totalBytes = 0;
+    for (CompiledSchema schema : schemas) {
+      totalBytes += counted.add(schema) ? schema.estimateHeapBytes() : 0;
+      if (totalBytes > getMaxHeapBytes()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /**

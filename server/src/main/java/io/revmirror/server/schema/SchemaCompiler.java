@@ -19,6 +19,7 @@ import com.networknt.schema.keyword.FormatKeyword;
 import com.networknt.schema.keyword.Keyword;
 import com.networknt.schema.keyword.KeywordValidator;
 import com.networknt.schema.keyword.RefValidator;
+import com.networknt.schema.regex.RegularExpression;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -37,10 +38,16 @@ final class SchemaCompiler {
    * The limit of the estimated heap of one compiled schema. The length of the document does not
    * bound it: repetitions in a pattern are expanded, and references compile their target again.
    */
-  private static final int MAX_HEAP_BYTES = 16 << 20;
+  static final int MAX_HEAP_BYTES = 16 << 20;
 
   /** For a keyword, and for each element or member of its value. */
   private static final int NODE_BYTES = 256;
+
+  /** For each node of the document's tree, which a compilation retains. */
+  private static final int TREE_NODE_BYTES = 128;
+
+  /** For the registry and the dialect of each compilation. */
+  private static final int FIXED_BYTES = 12 << 10;
 
   /** The library stores copies of the base IRI for each identifier, anchor and reference. */
   private static final int IRI_BYTES_PER_CHARACTER = 4;
@@ -73,25 +80,55 @@ final class SchemaCompiler {
   /** For a document without an {@code $id}, in which the library fails on a dynamic reference. */
   private static final SchemaLocation BASE_LOCATION = SchemaLocation.of("revmirror://schema/");
 
+  /** The meaning of patterns and formats, and the syntax that a pattern may have. */
+  enum Mode {
+    /** Answers exactly as a node of 0.6.0 does. */
+    LEGACY,
+    /** For a new schema: a pattern must be one of ECMA-262. */
+    STRICT,
+    /** Answers like {@link #STRICT}, and also compiles every pattern that 0.6.0 accepted. */
+    STORED
+  }
+
+  /** A compiled document, with an estimate of all the heap that it retains. */
+  record Compilation(Schema schema, long heapBytes) {}
+
   private record Reference(JsonNode source, KeywordValidator validator) {}
 
   private final ArrayDeque<Reference> unresolvedReferences = new ArrayDeque<>();
+  private final Mode mode;
+  private final long maxHeapBytes;
   private long heapBytes;
 
-  private SchemaCompiler() {}
+  private SchemaCompiler(Mode mode, long maxHeapBytes) {
+    this.mode = mode;
+    this.maxHeapBytes = maxHeapBytes;
+  }
 
   /** Throws a {@link SchemaException} that names the cause if {@code document} is refused. */
-  static Schema compileSchema(JsonNode document) {
+  static Compilation compileSchema(JsonNode document, Mode mode, long maxHeapBytes) {
     JsonNode dialectId = document.path("$schema");
     if (dialectId.isTextual() && !dialectId.textValue().startsWith(DialectId.DRAFT_2020_12)) {
       throw new SchemaException(
           "$schema is %s; omit it or use %s".formatted(dialectId, DialectId.DRAFT_2020_12));
     }
     requireValidSchema(document, "");
-    SchemaCompiler compiler = new SchemaCompiler();
+    SchemaCompiler compiler = new SchemaCompiler(mode, maxHeapBytes);
     Schema schema = compiler.createRegistry().getSchema(BASE_LOCATION, document);
     compiler.resolveReferences();
-    return schema;
+    return new Compilation(schema, FIXED_BYTES + estimateTreeBytes(document) + compiler.heapBytes);
+  }
+
+  /** Counts each character for the tree and for the document's text, in up to 2 bytes each. */
+  private static long estimateTreeBytes(JsonNode node) {
+    long byteCount = TREE_NODE_BYTES + 2L * Character.BYTES * node.asText().length();
+    for (JsonNode child : node) {
+      byteCount += estimateTreeBytes(child);
+    }
+    for (Map.Entry<String, JsonNode> member : node.properties()) {
+      byteCount += 2L * Character.BYTES * member.getKey().length();
+    }
+    return byteCount;
   }
 
   private static void requireValidSchema(JsonNode schema, String pointer) {
@@ -110,7 +147,7 @@ final class SchemaCompiler {
     Dialect.Builder dialect =
         Dialect.builder(standard.getId())
             .specificationVersion(standard.getSpecificationVersion())
-            .formats(AssertedFormats.listFormats())
+            .formats(AssertedFormats.listFormats(mode == Mode.LEGACY))
             .formatKeywordFactory(MeteredFormatKeyword::new)
             .unknownKeywordFactory((name, _) -> createExtensionKeyword(name));
     for (Keyword keyword : standard.getKeywords().values()) {
@@ -139,7 +176,24 @@ final class SchemaCompiler {
                             })));
   }
 
-  private LinearPattern compilePattern(String source) {
+  private RegularExpression compilePattern(String source) {
+    if (mode == Mode.LEGACY) {
+      return compileLegacyPattern(source);
+    }
+    EcmaPattern pattern;
+    try {
+      pattern = PatternParser.parsePattern(source, mode == Mode.STORED);
+    } catch (SchemaException e) {
+      if (mode == Mode.STRICT) {
+        throw e;
+      }
+      return compileLegacyPattern(source); // Only RE2 gives its syntax a meaning.
+    }
+    chargeHeapBytes(pattern.estimateHeapBytes());
+    return pattern;
+  }
+
+  private LinearPattern compileLegacyPattern(String source) {
     LinearPattern pattern = new LinearPattern(source);
     chargeHeapBytes(pattern.estimateHeapBytes());
     return pattern;
@@ -158,10 +212,10 @@ final class SchemaCompiler {
 
   private void chargeHeapBytes(long byteCount) {
     heapBytes += byteCount;
-    if (heapBytes > MAX_HEAP_BYTES) {
+    if (heapBytes > maxHeapBytes) {
       throw new SchemaException(
           "its patterns and references expand to over %d MiB; put a repeated pattern in $defs"
-              .formatted(MAX_HEAP_BYTES >> 20));
+              .formatted(maxHeapBytes >> 20));
     }
   }
 

@@ -20,14 +20,15 @@ public final class SchemaPreloader {
   private static final int MAX_SAMPLE_BYTES = 4096;
   private static final long WARM_UP_NANOS = 10_000_000;
 
-  private record Sample(String document, byte[] value) {}
+  private record Sample(CompiledSchema schema, byte[] value) {}
 
   private final Executor worker;
   private RowSchemas schemas = new RowSchemas(PrefixCatalog.EMPTY);
 
-  /** Keeps the shared compilations reachable. Confined to the worker, as is the next field. */
-  private RowSchemas compiledSchemas = schemas;
+  /** One task at a time, because each retains its catalog and its samples. */
+  private volatile boolean isCompiling;
 
+  /** Confined to the worker. */
   private long remainingWarmUpNanos = WARM_UP_NANOS;
 
   /** Takes a {@code worker} with one thread. */
@@ -38,10 +39,14 @@ public final class SchemaPreloader {
   /** Call it periodically. */
   @SuppressWarnings("ReferenceEquality")
   public void preloadSchemas(Engine engine) {
+    if (isCompiling) {
+      return;
+    }
     try (EngineView view = engine.openView()) {
       RowSchemas published = schemas.withCatalog(view.getCatalog().prefixes());
       if (published != schemas && !(published.isEmpty() && schemas.isEmpty())) {
         List<Sample> samples = collectSamples(view);
+        isCompiling = true;
         worker.execute(() -> compileSchemas(published, samples));
       }
       schemas = published;
@@ -55,10 +60,12 @@ public final class SchemaPreloader {
           .document()
           .ifPresent(
               document -> {
+                CompiledSchema compiled =
+                    CompiledSchema.ofStoredDocument(document, schema.hasLegacyRules());
                 RowVisitor collector =
                     row ->
                         row.value().length <= MAX_SAMPLE_BYTES
-                            && samples.add(new Sample(document, row.value()));
+                            && samples.add(new Sample(compiled, row.value()));
                 view.scanRows(
                     KeyRange.ofPrefix(schema.prefix()), false, SAMPLE_ROW_COUNT, collector);
               });
@@ -67,17 +74,12 @@ public final class SchemaPreloader {
   }
 
   private void compileSchemas(RowSchemas published, List<Sample> samples) {
-    if (published != compiledSchemas) {
-      published.compileAll();
-      compiledSchemas = published;
-    }
+    published.preloadCompilations();
     for (int index = 0; remainingWarmUpNanos > 0 && !samples.isEmpty(); index++) {
       Sample sample = samples.get(index % samples.size());
       remainingWarmUpNanos -=
-          1
-              + CompiledSchema.compileDocument(sample.document())
-                  .checkValue(sample.value(), remainingWarmUpNanos)
-                  .costNanos();
+          1 + sample.schema().checkValue(sample.value(), remainingWarmUpNanos).costNanos();
     }
+    isCompiling = false;
   }
 }

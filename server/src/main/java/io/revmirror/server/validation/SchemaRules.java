@@ -11,7 +11,7 @@ import io.revmirror.engine.model.SchemaDefinition.Check;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.server.schema.CompiledSchema;
 import io.revmirror.server.schema.RowSchemas;
-import java.util.List;
+import io.revmirror.server.schema.RuleUpgrade;
 import java.util.Optional;
 
 /** Decides the writes under a schema, and the requests that set or drop one. */
@@ -34,34 +34,47 @@ final class SchemaRules {
   static PrefixEntry resolveRequest(PendingState pending, PrefixEntry requested) {
     PrefixCatalog catalog = pending.getCatalog().prefixes();
     byte[] prefix = requested.prefix();
-    SchemaDefinition existing = SchemaDefinition.findDefinition(catalog, prefix);
+    SchemaDefinition stored = SchemaDefinition.findDefinition(catalog, prefix);
     if (requested.status() == PrefixEntry.Status.DROPPED) {
-      if (existing == null) {
+      if (stored == null) {
         throw new CommitException(
             ErrorCode.PRECONDITION_FAILED,
             "prefix '" + Keys.toDisplayString(prefix) + "' has no schema");
       }
       return PrefixEntry.ofDropped(PrefixEntry.Kind.SCHEMA, prefix);
     }
-    if (existing == null) {
+    if (SchemaDefinition.isRecheckPrefix(prefix)) {
+      throw new CommitException(ErrorCode.INVALID_KEY, "the prefix of a schema must be UTF-8");
+    }
+    if (stored == null) {
       requireRoom(catalog);
-      existing = new SchemaDefinition(prefix, Optional.empty(), Optional.empty());
+      stored =
+          new SchemaDefinition(
+              prefix,
+              Optional.empty(),
+              Optional.empty(),
+              /* hasLegacyRules= */ true,
+              Optional.empty());
     }
     pending.getMeter().markExpensive();
+    SchemaDefinition existing =
+        pending.isClusterUpgraded() ? RuleUpgrade.upgradeDefinition(stored) : stored;
+    // A stored document can be repeated even if it would now be refused.
     String document = readDocument(requested.payload());
     if (existing.document().filter(document::equals).isPresent()) {
-      return SchemaDefinition.ofDocument(prefix, document).toEntry();
+      return existing.withoutCheck().toEntry();
     }
     if (existing.getRunningCheck().map(Check::document).filter(document::equals).isPresent()) {
       return existing.toEntry();
     }
+    requireSupportedDocument(catalog, existing, document);
     // Any change of the catalog outdates this evaluation, so earlier checks have lower ids.
     long checkId = pending.getRevision() + 1;
-    return existing.withCheck(new Check(checkId, document, false, prefix, 0, List.of())).toEntry();
+    return existing.withCheck(Check.ofStart(checkId, document, prefix)).toEntry();
   }
 
   private static void requireRoom(PrefixCatalog catalog) {
-    if (catalog.listEntries(PrefixEntry.Kind.SCHEMA).size() >= SchemaDefinition.MAX_SCHEMA_COUNT) {
+    if (SchemaDefinition.listSchemaEntries(catalog).size() >= SchemaDefinition.MAX_SCHEMA_COUNT) {
       throw new CommitException(
           ErrorCode.LIMIT_EXCEEDED,
           "the limit is " + SchemaDefinition.MAX_SCHEMA_COUNT + " schemas");
@@ -75,12 +88,23 @@ final class SchemaRules {
           "the schema has %d bytes, limit %d"
               .formatted(payload.length, SchemaDefinition.MAX_DOCUMENT_BYTES));
     }
-    String document = new String(payload, UTF_8);
+    return new String(payload, UTF_8);
+  }
+
+  private static void requireSupportedDocument(
+      PrefixCatalog catalog, SchemaDefinition existing, String document) {
+    CompiledSchema schema;
     try {
-      var _ = CompiledSchema.compileDocument(document);
+      schema = CompiledSchema.compileDocument(document, existing.hasLegacyRules());
     } catch (InvalidValueException e) {
       throw new CommitException(ErrorCode.INVALID_VALUE, "invalid schema: " + e.getMessage());
     }
-    return document;
+    if (!new RowSchemas(catalog).hasRoomFor(existing.prefix(), schema)) {
+      throw new CommitException(
+          ErrorCode.LIMIT_EXCEEDED,
+          ("all compiled schemas would need over %d MiB, an eighth of the leader's heap; drop or"
+                  + " simplify a schema, or give the nodes a larger heap")
+              .formatted(RowSchemas.getMaxHeapBytes() >> 20));
+    }
   }
 }

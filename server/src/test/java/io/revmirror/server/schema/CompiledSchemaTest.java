@@ -49,6 +49,8 @@ class CompiledSchemaTest {
           {"format":"email"} | "\\u00e9@corp.example" | #/format
           {"type":"array","items":{"$dynamicRef":"#"}} | [[],1] | member /1 breaks rule #/type
           {"format":"uuid"} | "1" | #/format
+          {"patternProperties":{"^([Tt]r|T[0-9])$":true},"additionalProperties":false} | {"t5":1} | #/additionalProperties
+          {"patternProperties":{"^([Tt]r|T[0-9])$":true},"unevaluatedProperties":false} | {"t5":1} | #/unevaluatedProperties
           {"multipleOf":2} | 9007199254740993 | #/multipleOf
           {"multipleOf":0.01} | 19.99 | valid
           {"type":"integer","maximum":5} | 1e30 | #/maximum
@@ -114,6 +116,12 @@ class CompiledSchemaTest {
           ^(?<name>a{2}){2,}?$ | aaaaaa | true
           ^a{02,010}$ | aaaaaaaaaa | true
           b | abc | true
+          ^([Tt]ruck|T[0-9])$ | t5 | false
+          ^(T[0-9]|[Tt]ruck)$ | truck | true
+          ^[^\\\\p{So}]+$ | \\ud83d\\ude00 | false
+          ^\\\\p{Script=Greek}$ | \\u03b1 | true
+          \\\\ud83d | \\ud83d\\ude00 | false
+          \\\\B | a\\ud83d\\ude00a | false
           """)
   void patternHasItsEcmaMeaning(String pattern, String text, boolean matches) {
     assertThat(findViolation("{\"pattern\":\"" + pattern + "\"}", '"' + text + '"') == null)
@@ -143,6 +151,10 @@ class CompiledSchemaTest {
           {"required":"a"} | /required
           {"format":"datetime"} | format "datetime" is not one of
           {"pattern":"(?=a)"} | lookaround
+          {"pattern":"(?<!a>)"} | lookaround
+          {"pattern":"a\\\\-b"} | omit the backslash
+          {"pattern":"\\\\p{Greek}"} | Script=Greek
+          {"pattern":"[[:alpha:]]"} | a literal ]
           {"pattern":"(a)\\\\1"} | backreferences
           {"pattern":"((a{999}){999}){999}"} | repetitions
           {"patternProperties":{"(":true}} | missing closing )
@@ -212,7 +224,11 @@ class CompiledSchemaTest {
     CostBudget budget = new CostBudget(Long.MAX_VALUE);
     String document = "{\"anyOf\":[{\"" + keyword + "\":{\"type\":\"null\"}}]}";
 
-    SchemaCompiler.compileSchema(JsonTrees.parseTree(document.getBytes(UTF_8), budget))
+    SchemaCompiler.compileSchema(
+            JsonTrees.parseTree(document.getBytes(UTF_8), budget),
+            SchemaCompiler.Mode.STRICT,
+            Long.MAX_VALUE)
+        .schema()
         .validate(budget, JsonTrees.parseTree("{\"a\":1,\"b\":2}".getBytes(UTF_8), budget));
 
     assertThat(budget.getErrors())
@@ -226,7 +242,7 @@ class CompiledSchemaTest {
     String nestedTarget =
         "{\"not\":".repeat(40) + "{\"enum\":[" + joinElements(9000, i -> "" + i) + "]}";
     return Stream.of(
-        named("repetitions", createAllOf("", 100, _ -> "{\"pattern\":\"a{999}b{999}\"}")),
+        named("repetitions", createAllOf("", 300, _ -> "{\"pattern\":\"a{999}b{999}\"}")),
         named(
             "Unicode properties",
             createAllOf("", 30, _ -> "{\"pattern\":\"" + "\\\\p{L}".repeat(200) + "\"}")),

@@ -38,20 +38,45 @@ final class Schemas {
       String document,
       LongConsumer progressListener) {
     byte[] rawPrefix = Keys.fromString(prefix);
-    // Any role may declare the schema that is in force.
-    ReadResult<Optional<SchemaDefinition>> current = readDefinition(client, rawPrefix);
-    if (current.value().equals(Optional.of(SchemaDefinition.ofDocument(rawPrefix, document)))) {
-      return new CommitResult<@Nullable Void>(null, current.revision(), TransactionId.NONE, 1);
-    }
     PrefixEntry request =
         new PrefixEntry(
             PrefixEntry.Kind.SCHEMA,
             rawPrefix,
             PrefixEntry.Status.BUILDING,
             Keys.fromString(document));
+    ReadResult<Optional<SchemaDefinition>> current = readDefinition(client, rawPrefix);
+    SchemaDefinition schema = current.value().orElse(null);
+    if (schema != null && schema.document().equals(Optional.of(document))) {
+      // Any role may declare the schema that is in force. An admin thereby also ends the check of
+      // another document, and restarts a failed recheck.
+      if (schema.recheck().filter(Check::hasFailed).isPresent()) {
+        var _ =
+            tryPutEntry(
+                client,
+                options,
+                PrefixEntry.ofDropped(PrefixEntry.Kind.SCHEMA, schema.getRecheckPrefix()));
+      }
+      Optional<TransactionId> id =
+          schema.check().isEmpty() ? Optional.empty() : tryPutEntry(client, options, request);
+      if (id.isEmpty()) {
+        return new CommitResult<@Nullable Void>(null, current.revision(), TransactionId.NONE, 1);
+      }
+      long revision = waitForCheck(client, prefix, document, progressListener);
+      return new CommitResult<@Nullable Void>(null, revision, id.get(), 1);
+    }
     TransactionId id = PrefixEntries.putEntry(client, options, request).transactionId();
     long revision = waitForCheck(client, prefix, document, progressListener);
     return new CommitResult<@Nullable Void>(null, revision, id, 1);
+  }
+
+  /** Returns nothing if the store rejects the request, as it does for a role below admin. */
+  private static Optional<TransactionId> tryPutEntry(
+      Client client, TransactionOptions options, PrefixEntry entry) {
+    try {
+      return Optional.of(PrefixEntries.putEntry(client, options, entry).transactionId());
+    } catch (RejectedException _) {
+      return Optional.empty();
+    }
   }
 
   static CommitResult<@Nullable Void> dropSchema(
