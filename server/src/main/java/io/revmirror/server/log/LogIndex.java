@@ -137,7 +137,9 @@ public final class LogIndex {
     return entry == null ? null : findExtent(entry.getValue());
   }
 
-  /** Adds a durable group. One that does not continue the log must be the first of its segment. */
+  /**
+   * Adds a durable group. One that does not continue the log must be a reset or start a segment.
+   */
   synchronized void addGroup(
       EntryGroup group, long segmentNumber, long fileOffset, int groupBytes, long fileBytes) {
     LogPosition base = group.base();
@@ -149,7 +151,7 @@ public final class LogIndex {
       discardEntriesAfter(base.index());
     }
     lastIndex = group.getLastIndex();
-    if (fileOffset == 0) {
+    if (segments.isEmpty() || segments.getLast().number != segmentNumber) {
       segments.add(new Segment(segmentNumber));
     }
     segments.getLast().fileBytes = Math.max(fileBytes, fileOffset + groupBytes);

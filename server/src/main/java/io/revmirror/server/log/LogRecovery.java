@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The writer syncs each group before it writes the next. An invalid group is therefore a torn
  * tail only if no group follows it; otherwise synced data is damaged. Damage is harmless if a later
- * segment starts at or before the checkpoint. Any other damage is recorded in the hard state before
+ * group starts at or before the checkpoint. Any other damage is recorded in the hard state before
  * anything is discarded, and the node then recovers from the other nodes.
  */
 public final class LogRecovery {
@@ -121,43 +121,58 @@ public final class LogRecovery {
     try (DiskFile file = directory.getDisk().openForReading(getPath(number))) {
       bytes = file.read(0, Math.toIntExact(file.getSize()));
     }
+    boolean hasGroups = false;
     int offset = 0;
-    while (true) {
+    while (offset < bytes.length) {
       int groupBytes = EntryGroup.readGroupBytes(bytes, offset, number, offset);
       EntryGroup group = EntryGroup.decode(bytes, offset, groupBytes);
       if (group == null) {
-        break;
-      }
-      if (offset == 0) {
-        group = admitSegment(number, group);
-        if (group == null) {
-          return;
+        int nextOffset = findNextHeader(bytes, number, offset);
+        if (nextOffset == bytes.length) {
+          break;
         }
+        hasGroups = true;
+        damage = getPath(number) + " is corrupt at offset " + offset;
+        // A value inside the invalid group could look like a group.
+        offset = Math.clamp((long) offset + groupBytes, nextOffset, bytes.length);
+        continue;
+      }
+      hasGroups = true;
+      group = admitGroup(number, group);
+      if (group == null) {
+        break;
       }
       acceptGroup(group, number, offset, groupBytes, bytes.length);
       offset += groupBytes;
     }
-    classifyRemainder(bytes, number, offset);
+    if (!hasGroups) {
+      directory.getDisk().delete(getPath(number));
+    } else if (!isAccepted(number)) {
+      rejectedSegments.add(number);
+    }
   }
 
-  /** Returns the first group as it is to be applied, or null if the segment is unusable. */
-  private @Nullable EntryGroup admitSegment(long number, EntryGroup firstGroup) {
-    if (damage == null
-        && !acceptedSegments.isEmpty()
-        && firstGroup.sequence() != lastSequence + 1) {
+  /** Returns the group as it is to be applied, or null if the rest of the segment is unusable. */
+  private @Nullable EntryGroup admitGroup(long number, EntryGroup group) {
+    if (damage == null && !acceptedSegments.isEmpty() && group.sequence() != lastSequence + 1) {
       damage = "groups are missing before " + getPath(number);
     }
-    if (damage != null && firstGroup.base().index() > checkpointIndex) {
-      rejectedSegments.add(number);
+    if (damage != null && group.base().index() > checkpointIndex) {
       return null;
     }
-    acceptedSegments.add(number);
+    if (!isAccepted(number)) {
+      acceptedSegments.add(number);
+    }
     if (damage == null) {
-      return firstGroup;
+      return group;
     }
     LOGGER.warn("Dropping history that the checkpoint covers: {}", damage);
     damage = null;
-    return new EntryGroup(firstGroup.sequence(), true, firstGroup.base(), firstGroup.entries());
+    return new EntryGroup(group.sequence(), true, group.base(), group.entries());
+  }
+
+  private boolean isAccepted(long number) {
+    return !acceptedSegments.isEmpty() && acceptedSegments.getLast() == number;
   }
 
   private void acceptGroup(
@@ -178,19 +193,14 @@ public final class LogRecovery {
     }
   }
 
-  private void classifyRemainder(byte[] bytes, long number, int validBytes) throws IOException {
-    for (int offset = validBytes + 1; offset < bytes.length; offset++) {
-      if (EntryGroup.readGroupBytes(bytes, offset, number, offset) > 0) {
-        damage = getPath(number) + " is corrupt at offset " + validBytes;
-        if (validBytes == 0) {
-          rejectedSegments.add(number);
-        }
-        return;
-      }
+  /** Returns the offset of the first valid header after {@code offset}, or the segment's size. */
+  private static int findNextHeader(byte[] bytes, long number, int offset) {
+    int nextOffset = offset + 1;
+    while (nextOffset < bytes.length
+        && EntryGroup.readGroupBytes(bytes, nextOffset, number, nextOffset) == 0) {
+      nextOffset++;
     }
-    if (validBytes == 0) {
-      directory.getDisk().delete(getPath(number));
-    }
+    return nextOffset;
   }
 
   private void requireContinuityWithCheckpoint() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.revmirror.engine.ExpectedFailure;
+import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.disk.DiskFile;
 import io.revmirror.engine.disk.SimulatedDisk;
 import io.revmirror.protocol.ErrorCode;
@@ -99,7 +100,44 @@ class DamageRecoveryTest extends StorageTestBase {
     node.applyThrough(25);
 
     assertThat(isVerified(node)).isTrue();
-    assertThat(node.scanHistory()).isEqualTo(history.getBatches(6, 25));
+    assertThat(node.scanHistory()).isEqualTo(history.getBatches(2, 25));
+  }
+
+  /** The checkpoint of revision 13 lies inside a segment, which is the last one at revision 14. */
+  @ParameterizedTest
+  @ValueSource(ints = {14, 25})
+  void corruptionOfAnyGroupThatTheCheckpointCoversLosesNoEntry(int lastRevision)
+      throws IOException {
+    TestNode node = startNode(TestNode.SMALL_CONFIG.withMaxHistoryBytes(1 << 20), 13);
+    node.writeCheckpoint(false);
+    SimulatedDisk.Image coveredImage = node.disk.copyImage();
+    List<Path> segments = node.listFiles("log-");
+    node.commitThrough(lastRevision);
+    SimulatedDisk.Image image = node.disk.copyImage();
+
+    for (Path segment : segments) {
+      byte[] coveredBytes = coveredImage.files().get(segment);
+      for (int offset = 0; offset < coveredBytes.length; offset += 37) {
+        if (coveredBytes[offset] != 0) {
+          node.close();
+          node.disk.restoreImage(image);
+          node.disk.corruptByte(segment, offset);
+          node.start();
+          node.applyThrough(lastRevision);
+          assertThat(node.recovered.hardState().damaged())
+              .as("%s at offset %d", segment, offset)
+              .isFalse();
+          assertThat(node.recovered.log().getLastPosition().index()).isEqualTo(lastRevision);
+          node.commitThrough(lastRevision + 1);
+          node.restart();
+          node.applyThrough(lastRevision + 1);
+
+          assertThat(isVerified(node)).isTrue();
+          assertThat(node.scanHistory())
+              .endsWith(history.getBatches(13, lastRevision + 1).toArray(ChangeBatch[]::new));
+        }
+      }
+    }
   }
 
   @Test
