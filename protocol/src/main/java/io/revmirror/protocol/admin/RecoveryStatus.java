@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param instanceId random, and different after each start of the node
  * @param predecessorIds the clusters whose recovery the node has applied, oldest first
  * @param plan the recovery by which the node entered {@code clusterId}, if any
- * @param configuredMembers the {@code members} of the node's configuration
+ * @param configuredMembers the {@code members} of the node's configuration, and the peers with a
+ *     log that have connected although neither those nor {@code topology} list them
  * @param incarnationsHash identifies the incarnations in the last membership of {@code log}
  * @param committedRevision the revision through which {@code log} is known to be committed
  * @param isDamaged whether the disk counts as damaged in elections of {@code clusterId}

@@ -1,9 +1,9 @@
 package io.revmirror.server.admin;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.revmirror.engine.disk.DiskTasks;
+import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
@@ -13,22 +13,22 @@ import io.revmirror.protocol.admin.LogStatus;
 import io.revmirror.protocol.admin.RecoverRequest;
 import io.revmirror.protocol.admin.RecoveryPlan;
 import io.revmirror.protocol.admin.RecoveryStatus;
-import io.revmirror.protocol.cluster.ClusterHistory;
 import io.revmirror.protocol.cluster.Member;
+import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.raft.RaftNode;
 import io.revmirror.raft.model.DiskState;
 import io.revmirror.raft.model.LogEntry;
 import io.revmirror.raft.model.LogPosition;
 import io.revmirror.server.consensus.FailureReplies;
+import io.revmirror.server.consensus.LoggedHistory;
 import io.revmirror.server.consensus.NodeContext;
 import io.revmirror.server.consensus.RaftDriver;
 import io.revmirror.server.disk.RecoveryRecord;
-import io.revmirror.server.state.BatchMetadata;
 import io.revmirror.server.storage.NodeStorage;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +46,9 @@ final class RecoveryService {
   /** Lets the reply leave before the restart closes its connection. */
   private static final long RESTART_DELAY_NANOS = MILLISECONDS.toNanos(50);
 
+  /** Four times the longest interval between the dials of a peer that finds the port closed. */
+  private static final long PEER_DISCOVERY_NANOS = MILLISECONDS.toNanos(1000);
+
   private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryService.class);
 
   private final RaftDriver driver;
@@ -53,6 +56,7 @@ final class RecoveryService {
   private final RaftNode raft;
   private final NodeStorage storage;
   private final Runnable restarter;
+  private final long startNanos;
   private long instanceId;
   private boolean isLeaving;
 
@@ -62,30 +66,29 @@ final class RecoveryService {
     context = driver.getContext();
     raft = driver.getRaft();
     storage = driver.getStorage();
+    startNanos = context.getNanoTime();
   }
 
   Message reportStatus() {
-    return isLeaving ? createLeavingFailure() : createStatus();
+    if (isLeaving) {
+      return createLeavingFailure();
+    }
+    RecoveryStatus status = createStatus();
+    boolean isFounding = status.plan() != null && status.log().term() <= status.plan().term();
+    return isFounding
+            || raft.hasActiveLeader()
+            || context.getNanoTime() - startNanos >= PEER_DISCOVERY_NANOS
+        ? status
+        : createRetryableFailure("has just started, and waits for its peers to connect");
   }
 
   CompletableFuture<LogHistory> readLogHistory() {
-    long appliedRevision = storage.getFeed().getRevision();
-    AtomicReference<ClusterHistory> history =
-        new AtomicReference<>(driver.getReplica().getState().getHistory());
-    return storage
-        .getFeed()
-        .scanLog(
-            appliedRevision + 1,
-            batch -> {
-              if (batch.getRevision() > appliedRevision) {
-                BatchMetadata metadata = BatchMetadata.decode(batch);
-                history.updateAndGet(
-                    previous -> metadata.extendHistory(previous, batch.getBaseRevision()));
-              }
-              return true;
-            })
-        .thenCompose(_ -> storage.submitTask(storage.getDirectory()::listRetiredLogs))
-        .thenApply(retiredLogs -> new LogHistory(requireNonNull(history.get()), retiredLogs));
+    return LoggedHistory.readHistory(driver)
+        .thenCompose(
+            history ->
+                storage
+                    .submitTask(storage.getDirectory()::listRetiredLogs)
+                    .thenApply(retiredLogs -> new LogHistory(history, retiredLogs)));
   }
 
   void recoverNode(RecoverRequest request, Consumer<Message> receiver) {
@@ -140,9 +143,7 @@ final class RecoveryService {
         driver.getReplica().getState().getHistory().predecessorIds(),
         record.plan(),
         driver.getHandle().getTopology(),
-        context.config().members().entrySet().stream()
-            .map(entry -> new Member(entry.getKey(), entry.getValue(), false))
-            .toList(),
+        listKnownNodes(),
         raft.getMembership().removedIds(),
         List.copyOf(raft.getMembership().revokedNames()),
         new LogStatus(
@@ -156,6 +157,19 @@ final class RecoveryService {
         isDamaged,
         !isDamaged && (position.term() >= record.getMinLogTerm() || record.wasIntact()),
         context.environment().currentTimeMillis());
+  }
+
+  /** A replica that was added while this node was stopped is known only by its connection. */
+  private List<Member> listKnownNodes() {
+    Map<Integer, Endpoint> configuredEndpoints = context.config().members();
+    Topology topology = driver.getHandle().getTopology();
+    return Stream.concat(
+            configuredEndpoints.entrySet().stream()
+                .map(entry -> new Member(entry.getKey(), entry.getValue(), false)),
+            driver.listPeersWithLog().stream()
+                .filter(peer -> !configuredEndpoints.containsKey(peer.id()))
+                .filter(peer -> topology.findMember(peer.id()) == null))
+        .toList();
   }
 
   private @Nullable Failure findRefusal(RecoverRequest request, RecoveryStatus status) {

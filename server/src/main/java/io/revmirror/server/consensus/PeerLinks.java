@@ -49,6 +49,10 @@ final class PeerLinks implements PeerConnection.Listener {
   private final Endpoint ownEndpoint;
   private final SortedMap<Integer, List<Integer>> configuredIdsByNode = new TreeMap<>();
   private final SortedMap<Integer, PeerLink> links = new TreeMap<>();
+
+  /** The announced endpoint of each peer that had a log when this process last heard from it. */
+  private final SortedMap<Integer, Endpoint> logEndpointsByNode = new TreeMap<>();
+
   private final MajorityClock majorityClock = new MajorityClock();
   private boolean hasEndpointChanged;
   private Consumer<Endpoint> foreignPeerListener = _ -> {};
@@ -115,17 +119,28 @@ final class PeerLinks implements PeerConnection.Listener {
 
   /**
    * Includes connected peers that neither the log nor the configuration of this node lists yet, but
-   * no replica, which may be distant.
+   * no replica, which may be distant. A leader is none, although this node's log may still list it
+   * as one: a recovery promotes its source.
    */
   List<Endpoint> listSnapshotSources() {
     return links.entrySet().stream()
-        .filter(entry -> !raft.getMembership().isReplica(entry.getKey()))
+        .filter(
+            entry ->
+                entry.getKey() == raft.getLeaderId()
+                    || !raft.getMembership().isReplica(entry.getKey()))
         .map(Map.Entry::getValue)
         .flatMap(
             link ->
                 Stream.of(link.getEndpoint(), link.getAnnouncedEndpoint())
                     .filter(Objects::nonNull)
                     .limit(1))
+        .toList();
+  }
+
+  /** Returns the peers that have reported a log, also those that this node's log does not list. */
+  List<Member> listPeersWithLog() {
+    return logEndpointsByNode.entrySet().stream()
+        .map(entry -> new Member(entry.getKey(), entry.getValue(), false))
         .toList();
   }
 
@@ -254,6 +269,8 @@ final class PeerLinks implements PeerConnection.Listener {
       }
       case PeerState state -> {
         configuredIdsByNode.put(peerId, state.configuredIds());
+        logEndpointsByNode.compute(
+            peerId, (_, _) -> state.lastIndex() > 0 ? state.endpoint() : null);
         quotaMonitor.onLastLogIndex(peerId, state.lastIndex());
         LogPosition lastPosition = new LogPosition(state.lastIndex(), state.lastTerm());
         context

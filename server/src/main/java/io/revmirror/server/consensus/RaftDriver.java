@@ -163,6 +163,12 @@ public final class RaftDriver {
     return peers.isConnected(nodeId);
   }
 
+  /** See {@link PeerLinks#listPeersWithLog}. */
+  public List<Member> listPeersWithLog() {
+    context.coreLoop().checkThread();
+    return peers.listPeersWithLog();
+  }
+
   public NodeContext getContext() {
     return context;
   }

@@ -90,6 +90,9 @@ class ClientIdentityTest {
       RecoveryOptions options = RecoveryOptions.ofAbsentIds(List.of(2, 3));
       UUID stagingId = staging.cluster.getNode(1).getStatus().join().clusterId();
 
+      try (AdminClient admin = AdminClient.create(endpoints, null, stagingId)) {
+        admin.previewRecovery(options).join(); // Waits until the started node answers.
+      }
       try (AdminClient admin = AdminClient.create(endpoints, null)) {
         assertThat(admin.getStatus().join().getReachableNodes()).hasSize(1);
         assertThatThrownBy(admin.recover(options.withTimeout(Duration.ZERO))::join)

@@ -1,5 +1,6 @@
 package io.revmirror.client.internal.admin;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.client.RevmirrorException;
@@ -24,7 +25,7 @@ import java.util.stream.Stream;
 
 /**
  * The {@link RecoveryStatus} of the given endpoints, and of every node that one of them has as a
- * member or in its configuration. Confined to the admin client's loop.
+ * member, in its configuration or as a peer. Confined to the admin client's loop.
  */
 final class RecoverySurvey {
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(2);
@@ -71,7 +72,7 @@ final class RecoverySurvey {
       if (isRemoved(id)) {
         continue;
       }
-      if (listMembers().noneMatch(member -> member.id() == id)) {
+      if (listMembers().noneMatch(member -> member.id() == id) && !listSourceIds().contains(id)) {
         throw Failures.fromCode(
             ErrorCode.PRECONDITION_FAILED, "the absent node " + id + " is not a member");
       }
@@ -93,6 +94,7 @@ final class RecoverySurvey {
             .filter(member -> !absentIds.contains(member.id()) && !hasAnswered(member.id()))
             .toList();
     if (missingMembers.isEmpty()) {
+      requireUnlistedNodes(absentIds);
       return;
     }
     String stoppedIds =
@@ -114,6 +116,32 @@ final class RecoverySurvey {
                 + ". Start each of them, or add "
                 + stoppedIds
                 + " to --absent if lost for good");
+  }
+
+  /** A node that no answer lists may be a replica with the only copy of saved commits. */
+  private void requireUnlistedNodes(List<Integer> absentIds) {
+    failures.forEach(
+        (endpoint, failure) -> {
+          if (failure.getCode() == ErrorCode.NOT_READY) {
+            throw Failures.fromCode(ErrorCode.NOT_READY, endpoint + ": " + failure.getMessage());
+          }
+        });
+    for (int id : listSourceIds()) {
+      if (!absentIds.contains(id) && !hasAnswered(id) && !isRemoved(id)) {
+        throw Failures.fromCode(
+            ErrorCode.UNAVAILABLE,
+            "node %d, from whose log a recovery has started, does not answer. Start it and pass its endpoint, or add %d to --absent if lost for good"
+                .formatted(id, id));
+      }
+    }
+  }
+
+  /** Returns the sources of the recoveries whose first entries some node still lacks. */
+  private List<Integer> listSourceIds() {
+    return statuses.values().stream()
+        .filter(RecoveryStatus::isPending)
+        .map(status -> requireNonNull(status.plan()).sourceId())
+        .toList();
   }
 
   private CompletableFuture<RecoverySurvey> queryEndpoints(List<Endpoint> endpoints) {
@@ -159,7 +187,10 @@ final class RecoverySurvey {
                 revocationReports.put(
                     endpoint,
                     new RevokedNodes.Report(
-                        answer.identity(), status.log().index(), status.revokedNames()));
+                        answer.identity(),
+                        status.getLogClusterId(),
+                        status.log(),
+                        status.revokedNames()));
               } else if (Futures.unwrapFailure(exception) instanceof RevmirrorException failure
                   && failure.getCode() != ErrorCode.UNSUPPORTED_VERSION) {
                 failures.put(endpoint, failure);

@@ -1,11 +1,12 @@
 package io.revmirror.client.internal.admin;
 
-import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.toSet;
 
+import io.revmirror.protocol.admin.LogStatus;
 import io.revmirror.protocol.security.Identity;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Stream;
 
 /**
@@ -15,11 +16,25 @@ import java.util.stream.Stream;
  * reinstatement takes effect although a node lags, and a revoked node cannot clear its own name.
  */
 final class RevokedNodes {
-  /** The {@code names} that the node with {@code identity} has at {@code logIndex}. */
-  record Report(Identity identity, long logIndex, List<String> names) {}
+  /** The {@code names} that the node with {@code identity} has at the end of its {@code log}. */
+  record Report(Identity identity, UUID clusterId, LogStatus log, List<String> names) {
+    /**
+     * Raft's order of logs holds only within one cluster. A recovery or a restore may lower the
+     * term and the index, but raises the revision.
+     */
+    private boolean isBehind(Report other) {
+      if (!clusterId.equals(other.clusterId)) {
+        return log.revision() < other.log.revision();
+      }
+      return log.term() != other.log.term()
+          ? log.term() < other.log.term()
+          : log.index() < other.log.index();
+    }
+  }
 
   /** The most current report so far of a node that no list named. It outlives that node. */
-  private Report trustedReport = new Report(Identity.LOOPBACK, 0, List.of());
+  private Report trustedReport =
+      new Report(Identity.LOOPBACK, new UUID(0, 0), new LogStatus(0, 0, 0), List.of());
 
   private Set<String> names = Set.of();
 
@@ -29,22 +44,21 @@ final class RevokedNodes {
 
   /** Replaces the reports of the previous query. */
   synchronized void update(List<Report> reports) {
-    Set<String> listedNames = collectNames(reports, 0);
-    reports.stream()
-        .filter(report -> !isListed(report.identity(), listedNames))
-        .filter(report -> report.logIndex() >= trustedReport.logIndex())
-        .max(comparingLong(Report::logIndex))
-        .ifPresent(report -> trustedReport = report);
-    names = collectNames(reports, trustedReport.logIndex());
+    Set<String> listedNames = collectNames(reports.stream());
+    for (Report report : reports) {
+      if (!isListed(report.identity(), listedNames) && !report.isBehind(trustedReport)) {
+        trustedReport = report;
+      }
+    }
+    names = collectNames(reports.stream().filter(report -> !report.isBehind(trustedReport)));
   }
 
   static String describeRefusal(Identity identity) {
     return "the node's certificate has the revoked identity '" + identity.name() + "'";
   }
 
-  private Set<String> collectNames(List<Report> reports, long minLogIndex) {
-    return Stream.concat(reports.stream(), Stream.of(trustedReport))
-        .filter(report -> report.logIndex() >= minLogIndex)
+  private Set<String> collectNames(Stream<Report> reports) {
+    return Stream.concat(reports, Stream.of(trustedReport))
         .flatMap(report -> report.names().stream())
         .collect(toSet());
   }

@@ -211,7 +211,10 @@ final class StatusQuery {
     return status == null
         ? null
         : new RevokedNodes.Report(
-            DefaultNodeReport.getIdentity(report), status.log().index(), status.revokedNames());
+            DefaultNodeReport.getIdentity(report),
+            status.clusterId(),
+            status.log(),
+            status.revokedNames());
   }
 
   private static Optional<NodeStatus> findNewestStatus(List<NodeReport> reports) {

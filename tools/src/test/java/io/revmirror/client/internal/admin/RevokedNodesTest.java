@@ -2,9 +2,11 @@ package io.revmirror.client.internal.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.revmirror.protocol.admin.LogStatus;
 import io.revmirror.protocol.security.Identity;
 import io.revmirror.protocol.security.Role;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 class RevokedNodesTest {
@@ -45,12 +47,35 @@ class RevokedNodesTest {
     assertThat(isRevoked("first")).isFalse();
   }
 
+  @Test
+  void revocationAfterALossyRecoveryCountsAtALowerIndex() {
+    nodes.update(List.of(createReport("first", 100)));
+    nodes.update(List.of(createReport("second", 2, new LogStatus(4, 20, 1_000_000), "stolen")));
+    assertThat(isRevoked("stolen")).isTrue();
+
+    nodes.update(List.of(createReport("first", 100)));
+    assertThat(isRevoked("stolen")).isTrue();
+  }
+
+  @Test
+  void longerLogOfADeposedLeaderHidesNoRevocation() {
+    nodes.update(List.of(createReport("first", 100)));
+    nodes.update(List.of(createReport("second", 1, new LogStatus(6, 90, 88), "stolen")));
+
+    assertThat(isRevoked("stolen")).isTrue();
+  }
+
   private boolean isRevoked(String name) {
     return nodes.isRevoked(new Identity(name, Role.NODE, List.of()));
   }
 
   private static RevokedNodes.Report createReport(String name, long logIndex, String... names) {
+    return createReport(name, 1, new LogStatus(5, logIndex, logIndex), names);
+  }
+
+  private static RevokedNodes.Report createReport(
+      String name, int clusterNumber, LogStatus log, String... names) {
     return new RevokedNodes.Report(
-        new Identity(name, Role.NODE, List.of()), logIndex, List.of(names));
+        new Identity(name, Role.NODE, List.of()), new UUID(0, clusterNumber), log, List.of(names));
   }
 }
