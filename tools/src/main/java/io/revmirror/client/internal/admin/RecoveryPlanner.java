@@ -18,6 +18,7 @@ import io.revmirror.protocol.cluster.Member;
 import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.read.SkippedRange;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -57,7 +58,7 @@ final class RecoveryPlanner {
     if (candidates.stream().map(RecoveryStatus::getLogClusterId).distinct().count() > 1) {
       throw Failures.fromCode(
           ErrorCode.CLUSTER_MISMATCH,
-          "the nodes have logs of different clusters: %s; stop the nodes of the unwanted ones, and empty their data directories or pass them as absent"
+          "the nodes have logs of different clusters: %s; stop the nodes of the unwanted ones, and move their data directories away or pass them as absent"
               .formatted(
                   candidates.stream()
                       .map(node -> "node " + node.nodeId() + " of " + node.getLogClusterId())
@@ -184,14 +185,37 @@ final class RecoveryPlanner {
     Predicate<RecoveryStatus> hasOtherCommit =
         node -> isMissingInSource(node, node.log().revision());
     if (hasMajority(hasOtherCommit)
-        || nodes.stream().anyMatch(node -> isMissingInSource(node, node.committedRevision()))) {
+        || nodes.stream()
+            .anyMatch(
+                node -> isMissingInSource(node, node.committedRevision()) && !isFarBehind(node))) {
+      List<RecoveryStatus> others = nodes.stream().filter(hasOtherCommit).toList();
+      List<Integer> otherIds = others.stream().map(RecoveryStatus::nodeId).toList();
       throw Failures.fromCode(
           ErrorCode.HISTORY_MISMATCH,
-          "node %d has the most current log, but lacks saved commits of nodes %s, so their disks are from different copies of the cluster; stop the nodes of the wrong copy, and empty their data directories or pass them as absent"
-              .formatted(
-                  source.nodeId(),
-                  nodes.stream().filter(hasOtherCommit).map(RecoveryStatus::nodeId).toList()));
+          others.stream().allMatch(this::isFarBehind)
+              ? "node %d has the most current log, and nodes %s are most voters but over %d leaders behind it, so nothing shows whether it has their commits; if their disks are old copies, stop them, and move their data directories away"
+                  .formatted(source.nodeId(), otherIds, ClusterHistory.MAX_EPOCH_COUNT)
+              : "node %d has the most current log, but lacks saved commits of nodes %s, so their disks are from different copies of the cluster; stop the nodes of the wrong copy, and move their data directories away or pass them as absent"
+                  .formatted(source.nodeId(), otherIds));
     }
+  }
+
+  /**
+   * Returns whether all that {@code node} knows to be saved precedes the epochs that the source
+   * remembers, as after a long absence. That contradicts nothing, and the node keeps its files.
+   */
+  private boolean isFarBehind(RecoveryStatus node) {
+    ClusterHistory history = getHistory(node).history();
+    ClusterHistory sourceHistory = getHistory(source).history();
+    List<SkippedRange> ranges = sourceHistory.skippedRanges();
+    return sourceHistory.droppedEpochCount() > 0
+        && node.committedRevision() <= sourceHistory.epochs().getFirst().afterRevision()
+        && Collections.indexOfSubList(ranges, history.skippedRanges()) == 0
+        && !SkippedRange.isLost(node.committedRevision(), ranges)
+        && history.epochs().stream()
+                .filter(epoch -> epoch.afterRevision() < node.committedRevision())
+                .count()
+            <= sourceHistory.droppedEpochCount() - history.droppedEpochCount();
   }
 
   /** Returns whether the source lacks the commit that {@code node} has at {@code revision}. */
@@ -258,6 +282,7 @@ final class RecoveryPlanner {
 
   private static RevmirrorException createNoLogFailure() {
     return Failures.fromCode(
-        ErrorCode.PRECONDITION_FAILED, "no remaining node has a log; restore a backup");
+        ErrorCode.PRECONDITION_FAILED,
+        "no node that answered has a log; if the cluster has replicas, start them and pass their endpoints too, and otherwise restore a backup");
   }
 }

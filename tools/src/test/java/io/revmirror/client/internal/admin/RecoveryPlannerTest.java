@@ -12,6 +12,8 @@ import io.revmirror.protocol.cluster.ClusterHistory;
 import io.revmirror.protocol.cluster.Member;
 import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.read.SkippedRange;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -79,6 +81,37 @@ class RecoveryPlannerTest {
 
     assertThatThrownBy(() -> new RecoveryPlanner(nodes, historiesById, List.of(3)).createPlan())
         .hasMessageContaining("lacks saved commits of nodes [1]");
+  }
+
+  /** The source has dropped the epochs of the revisions up to 77. */
+  @Test
+  void nodeThatMissedMoreLeadersThanTheSourceRemembersIsNoOtherCopy() {
+    assertThat(planWithLaggingNodes(List.of(2), 77, 0).retiredIds()).containsExactly(2);
+    assertThatThrownBy(() -> planWithLaggingNodes(List.of(2), 78, 1))
+        .hasMessageContaining("lacks saved commits of nodes [2]");
+    assertThatThrownBy(() -> planWithLaggingNodes(List.of(2, 3), 5, 0))
+        .hasMessageContaining("nodes [2, 3] are most voters but over 1024 leaders behind");
+  }
+
+  private static RecoveryPlan planWithLaggingNodes(
+      List<Integer> laggingIds, long revision, long epochIdOffset) {
+    List<RecoveryStatus> nodes = new ArrayList<>();
+    nodes.add(createStatus(1, CLUSTER_ID, new LogStatus(2000, 3000, 1101), 7, 1101));
+    Map<Integer, LogHistory> historiesById = new HashMap<>(Map.of(1, createHistory(1101, 0)));
+    for (int id : laggingIds) {
+      nodes.add(createStatus(id, CLUSTER_ID, new LogStatus(100, 200, revision), 7, revision));
+      historiesById.put(id, createHistory(revision, epochIdOffset));
+    }
+    return new RecoveryPlanner(nodes, historiesById, List.of()).createPlan();
+  }
+
+  /** Returns a history in which each leader has made one commit. */
+  private static LogHistory createHistory(long lastRevision, long epochIdOffset) {
+    ClusterHistory history = ClusterHistory.EMPTY;
+    for (long revision = 1; revision < lastRevision; revision++) {
+      history = history.withEpoch(new ClusterHistory.Epoch(revision + epochIdOffset, revision));
+    }
+    return new LogHistory(history, List.of());
   }
 
   private static LogHistory createVouchedHistory(long firstRevision) {
