@@ -7,16 +7,24 @@ import io.revmirror.engine.disk.DiskTasks;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.admin.RecoveryStatus;
 import io.revmirror.protocol.admin.RecoveryStatusRequest;
+import io.revmirror.protocol.cluster.ClusterHistory;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.rpc.RpcConnectionCache;
 import io.revmirror.raft.RaftNode;
+import io.revmirror.server.consensus.LoggedHistory;
 import io.revmirror.server.consensus.NodeContext;
 import io.revmirror.server.consensus.RaftDriver;
 import io.revmirror.server.disk.RecoveryRecord;
 import io.revmirror.server.storage.NodeStorage;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +35,9 @@ import org.slf4j.LoggerFactory;
  * without a log, such as a replacement with an outdated {@code cluster-id}, joins the successor. A
  * node that the successor has removed stops for good, so that it cannot revive its cluster with
  * other absent nodes.
+ *
+ * <p>A cluster can be recovered twice. The later recovery then replaces the earlier one's cluster
+ * too, and has higher revisions, because each starts at the time in microseconds.
  *
  * <p>The successor must have a leader. Otherwise the peer may be a stray node of a recovered copy.
  */
@@ -40,6 +51,9 @@ final class SuccessorSearch {
   private final Runnable restarter;
   private final Set<Endpoint> recentEndpoints = new HashSet<>();
   private boolean hasSuccessor;
+
+  /** Read once: later entries come from a leader, so the node applies them. */
+  private @Nullable CompletableFuture<ClusterHistory> loggedHistory;
 
   SuccessorSearch(RaftDriver driver, Runnable restarter) {
     this.driver = driver;
@@ -64,13 +78,44 @@ final class SuccessorSearch {
         context.coreLoop(),
         reply -> {
           scheduleRetry(endpoint);
-          if (reply instanceof RecoveryStatus status
-              && status.topology().leaderId() != 0
-              && status.predecessorIds().contains(context.clusterId())) {
-            leaveCluster(status);
+          if (reply instanceof RecoveryStatus status && status.topology().leaderId() != 0) {
+            if (status.predecessorIds().contains(context.clusterId())) {
+              leaveCluster(status);
+            } else if (status.removedIds().contains(context.getNodeId())) {
+              leaveIfLaterSibling(status);
+            }
           }
         },
         _ -> scheduleRetry(endpoint));
+  }
+
+  private void leaveIfLaterSibling(RecoveryStatus peer) {
+    NodeStorage storage = driver.getStorage();
+    long lastRevision =
+        Math.max(storage.getFeed().getRevision(), storage.getLogIndex().getLastRevision());
+    if (peer.predecessorIds().isEmpty() || peer.committedRevision() <= lastRevision) {
+      return;
+    }
+    if (loggedHistory == null || loggedHistory.isCompletedExceptionally()) {
+      loggedHistory = LoggedHistory.readHistory(driver);
+    }
+    DiskTasks.handleResult(
+        loggedHistory,
+        context.coreLoop(),
+        history -> {
+          List<UUID> predecessorIds =
+              Stream.of(
+                      history.predecessorIds(),
+                      driver.getReplica().getState().getHistory().predecessorIds(),
+                      storage.getDirectory().getRecovery().predecessorIds())
+                  .flatMap(List::stream)
+                  .toList();
+          if (!predecessorIds.contains(peer.clusterId())
+              && !Collections.disjoint(predecessorIds, peer.predecessorIds())) {
+            leaveCluster(peer);
+          }
+        },
+        exception -> LOGGER.debug("Could not read the log: {}", exception.toString()));
   }
 
   private void scheduleRetry(Endpoint endpoint) {
@@ -83,7 +128,8 @@ final class SuccessorSearch {
     boolean isEmpty =
         raft.getLastPosition().index() == 0
             && !storage.mayHaveCheckpointAfter(0)
-            && !raft.hasActiveLeader();
+            && !raft.hasActiveLeader()
+            && successor.predecessorIds().contains(context.clusterId());
     if (hasSuccessor || !(isEmpty || successor.removedIds().contains(context.getNodeId()))) {
       return;
     }
