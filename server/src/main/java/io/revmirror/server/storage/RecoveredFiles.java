@@ -117,7 +117,7 @@ record RecoveredFiles(
           log,
           markerFile,
           raftState,
-          CompactionPoint.readFile(directory),
+          CompactionPoint.readFile(directory, checkpoint.metadata().position().index()),
           new CommitHint(directory));
     } catch (IOException e) {
       checkpoint.engine().close();

@@ -330,6 +330,66 @@ class RecoverCommandTest extends RecoveryFixture {
   }
 
   @Test
+  void absentMajorityOfAnEarlierRecoveryOfTheSameDiskStops() throws IOException {
+    SimulatedDisk.Image oldDisk = fleet.getNodeMachine(1).getDisk().copyImage();
+    restartWithOldDisk(oldDisk, nodeIds);
+    recoverWithout(List.of());
+    nodeIds.forEach(id -> fleet.getNodeMachine(id).killProcess());
+    restartWithOldDisk(oldDisk, List.of(1));
+    List<Integer> absentIds = List.of(2, 3, 4, 5);
+    UUID clusterId = waitForResult(startRecovery(admin, absentIds)).plan().clusterId();
+
+    for (int nodeId : absentIds) {
+      fleet.startNode(nodeId);
+      CompletableFuture<?> termination = fleet.getNode(nodeId).getTermination();
+      assertThat(fleet.scheduler.runUntil(termination::isDone, SECONDS.toNanos(5))).isTrue();
+      assertThatThrownBy(termination::join)
+          .hasMessageContaining("was recovered as " + clusterId + " without node " + nodeId);
+      fleet.getNodeMachine(nodeId).killProcess();
+    }
+  }
+
+  @Test
+  void nodeOfAnEarlierRecoveryStopsNoLaterOne() throws IOException {
+    nodeIds.forEach(id -> fleet.getNodeMachine(id).killProcess());
+    SimulatedDisk.Image oldDisk = fleet.getNodeMachine(1).getDisk().copyImage();
+    startNodes(List.of(1));
+    waitForResult(startRecovery(admin, List.of(2, 3, 4, 5)));
+    fleet.getNodeMachine(1).killProcess();
+    SimulatedDisk.Image recoveredDisk = fleet.getNodeMachine(1).getDisk().copyImage();
+    restartWithOldDisk(oldDisk, nodeIds);
+    recoverWithout(List.of());
+
+    restartWithOldDisk(recoveredDisk, List.of(1));
+
+    assertThat(fleet.getNode(1).isLeader()).isTrue();
+    assertThat(List.of(2, 3, 4, 5)).allMatch(id -> fleet.getNode(id).isReady());
+  }
+
+  /** Node 2 has lost its checkpoint, but still has the record of a compaction at a high index. */
+  @Test
+  void compactionOfALostHistoryHidesNoLaterOne() throws IOException {
+    SimulatedDisk.Image oldDisk = fleet.getNodeMachine(1).getDisk().copyImage();
+    putValuesInNewProcess("lost".repeat(1000), 200, /* compacts= */ true);
+    fleet.runInterval(3);
+    fleet.getNodeMachine(2).killProcess();
+    SimulatedDisk disk = fleet.getNodeMachine(2).getDisk();
+    for (Path path : disk.listFiles()) {
+      if (path.toString().startsWith("/data/checkpoint-")) {
+        disk.corruptByte(path, 100);
+      }
+    }
+    restartWithOldDisk(oldDisk, List.of(1, 3, 4, 5));
+    startNodes(List.of(2));
+    recoverWithout(List.of());
+    long revision = putValue(connectClient(), "new");
+
+    waitForResult(admin.compact(TIMEOUT));
+
+    assertThat(getStatus(2).replica().oldestRevision()).isGreaterThanOrEqualTo(revision);
+  }
+
+  @Test
   void absentMajorityThatReturnsStopsForGood() throws IOException {
     List<Integer> absentIds = List.of(3, 4, 5);
     nodeIds.forEach(id -> fleet.getNodeMachine(id).killProcess());
