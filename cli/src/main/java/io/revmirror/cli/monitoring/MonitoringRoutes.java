@@ -8,10 +8,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.revmirror.cli.admin.StatusDocument;
 import io.revmirror.cli.command.Json;
-import io.revmirror.client.admin.AdminClient;
+import io.revmirror.client.admin.ClusterStatus;
+import io.revmirror.client.internal.admin.DefaultAdminClient;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.admin.NodeStatus;
+import io.revmirror.protocol.cluster.Member;
 import io.revmirror.protocol.cluster.RevokedIdentities;
+import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.security.Identity;
 import io.revmirror.server.StoreNode;
 import io.revmirror.server.service.StoreService;
@@ -30,7 +33,7 @@ final class MonitoringRoutes {
 
   private final StoreNode node;
   private final NodeMetrics metrics;
-  private final AdminClient admin;
+  private final DefaultAdminClient admin;
   private final CompletableFuture<StoreService> service;
   private final Map<String, HttpReply> staticFiles =
       Map.of(
@@ -44,7 +47,7 @@ final class MonitoringRoutes {
   private CompletableFuture<?> livenessCheck = completedFuture(true);
   private long livenessCheckNanos = System.nanoTime() - LIVENESS_INTERVAL_NANOS;
 
-  MonitoringRoutes(StoreNode node, NodeMetrics metrics, AdminClient admin) {
+  MonitoringRoutes(StoreNode node, NodeMetrics metrics, DefaultAdminClient admin) {
     this.node = node;
     this.metrics = metrics;
     this.admin = admin;
@@ -100,14 +103,24 @@ final class MonitoringRoutes {
                   Thread::startVirtualThread); // The status completes on the core loop, which must
       // not format it.
       case "/status.json" ->
-          admin
-              .getStatus()
+          queryCluster()
               .thenApply(status -> createStatusReply(StatusDocument.fromCluster(status), identity));
       default ->
           completedFuture(
               staticFiles.getOrDefault(
                   path, HttpReply.ofText(HttpResponseStatus.NOT_FOUND, "not found")));
     };
+  }
+
+  /** Most nodes of the configuration may have left the cluster, as they do in a recovery. */
+  private CompletableFuture<ClusterStatus> queryCluster() {
+    if (service.state() == Future.State.SUCCESS) {
+      Topology topology = service.resultNow().getTopology();
+      if (!topology.members().isEmpty()) {
+        admin.setEndpoints(topology.members().stream().map(Member::endpoint).toList());
+      }
+    }
+    return admin.getStatus();
   }
 
   /** The document comes from all nodes, which may know of a revocation that this one lacks. */

@@ -16,8 +16,9 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.revmirror.client.admin.AdminClient;
+import io.revmirror.client.internal.admin.DefaultAdminClient;
 import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.HostAddresses;
 import io.revmirror.protocol.security.TlsReloader;
 import io.revmirror.server.StoreNode;
@@ -41,18 +42,18 @@ public final class MonitoringServer implements AutoCloseable {
   private final ChannelGroup connections = new DefaultChannelGroup(loopGroup.next());
   private final @Nullable SslContext sslContext;
 
-  private final AdminClient admin;
+  private final DefaultAdminClient admin;
   private final NodeMetrics metrics;
   private final MonitoringRoutes routes;
   private int port;
 
-  private MonitoringServer(StoreNode node, List<Endpoint> members, @Nullable TlsReloader tls) {
-
+  private MonitoringServer(StoreNode node, List<Endpoint> members, Environment environment) {
+    TlsReloader tls = environment.getTlsReloader().orElse(null);
     sslContext =
         tls == null
             ? null
             : tls.createServerContext(context -> context.clientAuth(ClientAuth.OPTIONAL));
-    admin = AdminClient.create(members, tls == null ? null : tls.getFiles());
+    admin = new DefaultAdminClient(members, environment);
     metrics = new NodeMetrics(node);
     routes = new MonitoringRoutes(node, metrics, admin);
   }
@@ -60,13 +61,16 @@ public final class MonitoringServer implements AutoCloseable {
   /**
    * Binds {@code listenEndpoint}.
    *
-   * @param members the nodes that the status page asks first
+   * @param members the nodes that the status page asks until {@code node} knows its members
+   * @param environment the node's, whose loaded certificate outlasts invalid files
    */
   public static MonitoringServer start(
-      Endpoint listenEndpoint, StoreNode node, List<Endpoint> members, @Nullable TlsReloader tls)
+      Endpoint listenEndpoint, StoreNode node, List<Endpoint> members, Environment environment)
       throws IOException {
-    InetSocketAddress address = HostAddresses.resolveListenAddress(listenEndpoint, tls != null);
-    MonitoringServer server = new MonitoringServer(node, members, tls);
+    InetSocketAddress address =
+        HostAddresses.resolveListenAddress(
+            listenEndpoint, environment.getTlsReloader().isPresent());
+    MonitoringServer server = new MonitoringServer(node, members, environment);
     ChannelFuture binding = server.createBootstrap().bind(address).awaitUninterruptibly();
     if (!binding.isSuccess()) {
       server.close();

@@ -79,7 +79,7 @@ public final class ServerCommand extends NodeCommand {
                 selectEndpoint(httpEndpoint, config, ClusterLayout.HTTP_PORT_OFFSET),
                 node,
                 List.copyOf(config.members().values()),
-                environment.getTlsReloader().orElse(null));
+                environment);
         EtcdServer _ =
             EtcdServer.start(
                 selectEndpoint(etcdEndpoint, config, ClusterLayout.ETCD_PORT_OFFSET),

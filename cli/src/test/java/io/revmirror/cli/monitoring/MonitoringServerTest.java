@@ -13,6 +13,8 @@ import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.cluster.Member;
+import io.revmirror.protocol.runtime.Environment;
+import io.revmirror.protocol.runtime.SystemEnvironment;
 import io.revmirror.server.StoreNode;
 import io.revmirror.server.embedded.EmbeddedCluster;
 import java.io.File;
@@ -28,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,6 +41,7 @@ class MonitoringServerTest {
   private static final String ESCAPED_MARKUP = MARKUP.replace("<", "&lt;").replace(">", "&gt;");
 
   @TempDir Path directory;
+  @AutoClose private final Environment environment = SystemEnvironment.create(null);
   private EmbeddedCluster cluster;
   private MonitoringServer server;
   private Mirror mirror;
@@ -131,8 +135,22 @@ class MonitoringServerTest {
     assertThatThrownBy(
             () ->
                 MonitoringServer.start(
-                    new Endpoint("0.0.0.0", 0), cluster.getNode(1), List.of(), null))
+                    new Endpoint("0.0.0.0", 0), cluster.getNode(1), List.of(), environment))
         .hasMessageContaining("requires TLS");
+  }
+
+  @Test
+  void statusPageShowsTheClusterAfterMostConfiguredNodesHaveLeft() throws IOException {
+    List<Endpoint> configuredEndpoints = new ArrayList<>(cluster.getEndpoints());
+    try (EmbeddedCluster departed = EmbeddedCluster.start(directory.resolve("departed"), 2)) {
+      configuredEndpoints.addAll(departed.getEndpoints());
+    }
+
+    try (MonitoringServer survivor =
+        MonitoringServer.start(
+            new Endpoint("127.0.0.1", 0), cluster.getNode(1), configuredEndpoints, environment)) {
+      assertThat(getPath(survivor, "/status.json")).contains("\"leader_id\":1");
+    }
   }
 
   @Test
@@ -203,7 +221,8 @@ class MonitoringServerTest {
   }
 
   private MonitoringServer startServer(StoreNode node) throws IOException {
-    return MonitoringServer.start(new Endpoint("127.0.0.1", 0), node, cluster.getEndpoints(), null);
+    return MonitoringServer.start(
+        new Endpoint("127.0.0.1", 0), node, cluster.getEndpoints(), environment);
   }
 
   private static String getPath(MonitoringServer target, String path) throws IOException {

@@ -3,6 +3,7 @@ package io.revmirror.cli.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -149,10 +150,7 @@ class AccessControlTest {
             new Endpoint(HOST, 0), cluster.getNode(1).getService().join(), environment);
     monitoringServer =
         MonitoringServer.start(
-            new Endpoint(HOST, 0),
-            cluster.getNode(1),
-            cluster.getEndpoints(),
-            environment.getTlsReloader().orElseThrow());
+            new Endpoint(HOST, 0), cluster.getNode(1), cluster.getEndpoints(), environment);
     try (StoreClient admin = connectClient(adminTls)) {
       for (String name : List.of("secrets", "invoices")) {
         admin.createIndex(
@@ -681,6 +679,25 @@ class AccessControlTest {
     }
     for (String path : List.of("/", "/status.json", "/metrics", "/status.js")) {
       assertThat(getHttpStatus(withoutCertificate, path)).isEqualTo(403);
+    }
+  }
+
+  /** A recovery restarts the monitoring server, and each feed has an environment of its own. */
+  @Test
+  void componentsThatStartBesideInvalidFilesUseTheLoadedCertificate() throws Exception {
+    TlsConfig tls = issueCertificate("renewed", Role.ADMIN);
+    try (StoreClient client = connectClient(tls);
+        Environment loaded = SystemEnvironment.create(tls)) {
+      Files.writeString(tls.certificateFile(), "half of a certificate");
+
+      assertThatCode(
+              () -> {
+                client.subscribe(FeedOptions.DEFAULT).close();
+                MonitoringServer.start(
+                        new Endpoint(HOST, 0), cluster.getNode(1), cluster.getEndpoints(), loaded)
+                    .close();
+              })
+          .doesNotThrowAnyException();
     }
   }
 

@@ -375,10 +375,7 @@ class IdentityRevocationTest {
     List<Endpoint> endpoints = cluster.getEndpoints();
     try (MonitoringServer server =
         MonitoringServer.start(
-            new Endpoint(HOST, 0),
-            cluster.startNode(4),
-            endpoints,
-            environment.getTlsReloader().orElseThrow())) {
+            new Endpoint(HOST, 0), cluster.startNode(4), endpoints, environment)) {
       assertThat(getStatusPageCode(server, adminTls)).isEqualTo(200);
       assertThat(getStatusPageCode(server, writerTls)).isEqualTo(403);
     }

@@ -16,7 +16,9 @@ import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -46,13 +48,12 @@ public final class SystemEnvironment implements Environment {
   private final ThreadWorkerPool resolver =
       ThreadWorkerPool.createUnbounded(createThreadFactory("revmirror-resolver"));
 
-  private SystemEnvironment(@Nullable TlsConfig tls) {
-    if (tls == null) {
-      tlsReloader = null;
+  private SystemEnvironment(@Nullable TlsReloader tlsReloader) {
+    this.tlsReloader = tlsReloader;
+    if (tlsReloader == null) {
       network = new NettyNetwork(null, resolver);
       tlsPoller = null;
     } else {
-      tlsReloader = new TlsReloader(tls);
       network =
           new NettyNetwork(
               new TlsContexts(tlsReloader, createWorkerPool("tls-handshake", 4)), resolver);
@@ -69,7 +70,26 @@ public final class SystemEnvironment implements Environment {
    * @throws IllegalArgumentException if a file of {@code tls} is missing or invalid
    */
   public static SystemEnvironment create(@Nullable TlsConfig tls) {
-    return CallerThreadLocals.callWithCleanup(() -> new SystemEnvironment(tls));
+    return CallerThreadLocals.callWithCleanup(
+        () -> new SystemEnvironment(tls == null ? null : new TlsReloader(tls)));
+  }
+
+  /**
+   * Returns a factory that reads {@code tls} like {@link #create} for its first environment. Later
+   * ones keep the loaded credentials while the files are invalid, as a running one does.
+   */
+  public static Supplier<SystemEnvironment> createFactory(@Nullable TlsConfig tls) {
+    AtomicReference<@Nullable TlsReloader> firstReloader = new AtomicReference<>();
+    return () -> {
+      TlsReloader reloader = firstReloader.get();
+      if (reloader != null) {
+        return CallerThreadLocals.callWithCleanup(
+            () -> new SystemEnvironment(reloader.createCopy()));
+      }
+      SystemEnvironment environment = create(tls);
+      firstReloader.set(environment.tlsReloader);
+      return environment;
+    };
   }
 
   @Override

@@ -51,11 +51,26 @@ public final class TlsReloader {
 
   /** Throws {@link IllegalArgumentException} if a file is missing or invalid. */
   public TlsReloader(TlsConfig files) {
+    this(files, TlsCredentials.readFiles(files));
+  }
+
+  private TlsReloader(TlsConfig files, TlsCredentials credentials) {
     this.files = files;
-    installed = TlsCredentials.readFiles(files);
+    installed = credentials;
     requireMatchingKey(installed);
     status = createStatus(describeProblems(""));
     logWarning(status.warning());
+  }
+
+  /**
+   * Returns a reloader that has this one's credentials, unless the files hold usable newer ones.
+   */
+  public TlsReloader createCopy() {
+    TlsReloader copy = new TlsReloader(files, installed);
+    // New content is installed once two polls agree on it.
+    copy.pollFiles();
+    copy.pollFiles();
+    return copy;
   }
 
   public TlsConfig getFiles() {

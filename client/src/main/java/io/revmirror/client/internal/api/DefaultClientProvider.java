@@ -119,9 +119,11 @@ public final class DefaultClientProvider implements ClientProvider {
             settings.readTimeoutNanos(),
             settings.executor() == null ? BurstExecutor.ofVirtualThreads() : settings.executor(),
             ProcessHistory.forProcess(settings.revisionFloor()));
+    Supplier<SystemEnvironment> environmentFactory =
+        SystemEnvironment.createFactory(settings.tlsConfig());
     return () ->
         environment == null
-            ? new ClientContext(config, SystemEnvironment.create(settings.tlsConfig()), true)
+            ? new ClientContext(config, environmentFactory.get(), true)
             : new ClientContext(config, environment, false);
   }
 
