@@ -3,8 +3,11 @@ package io.revmirror.server.consensus;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.batch.ChangeCursor;
+import io.revmirror.engine.batch.ChangeType;
 import io.revmirror.engine.disk.DiskTasks;
-import io.revmirror.engine.model.Scope;
+import io.revmirror.engine.model.PrefixCatalog;
+import io.revmirror.engine.model.PrefixEntry;
 import io.revmirror.protocol.runtime.WorkerPool;
 import io.revmirror.raft.RaftNode;
 import io.revmirror.raft.model.EntryType;
@@ -164,16 +167,34 @@ public final class Replica {
   }
 
   private void applyBatch(ChangeBatch batch, Consumer<ChangeBatch> onApplied) {
+    PrefixCatalog oldPrefixes = state.getCatalog().prefixes();
     // The client loops send a large batch while this one records its changes.
     BatchMark mark = state.apply(batch, () -> storage.getFeed().appendBatch(batch));
-    Scope oldKeyspaces = storage.getFeed().getKeyspaces();
     storage.getFeed().setCatalog(state.getCatalog());
     engineWriter.addEntry(batch);
     onApplied.accept(batch);
     // The checkpoint computes the digest of a new keyspace, and gives it chunks of its own.
-    if (mark != BatchMark.NONE || !oldKeyspaces.hasPrefixes(storage.getFeed().getKeyspaces())) {
+    if (mark != BatchMark.NONE || changesKeyspaces(batch, oldPrefixes)) {
       writeCheckpoint(mark == BatchMark.COMPACTION);
     }
+  }
+
+  /** A batch that drops and creates a keyspace leaves an equal catalog, but resets its digest. */
+  @SuppressWarnings("ReferenceEquality") // Each entry of a batch creates a new instance.
+  private boolean changesKeyspaces(ChangeBatch batch, PrefixCatalog oldPrefixes) {
+    if (state.getCatalog().prefixes() == oldPrefixes) {
+      return false;
+    }
+    ChangeCursor cursor = batch.openCursor();
+    while (cursor.nextCommit()) {
+      while (cursor.nextChange()) {
+        if (cursor.getType() == ChangeType.PUT_PREFIX_ENTRY
+            && cursor.getPrefixEntry().kind() == PrefixEntry.Kind.KEYSPACE) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private void onPublished(long[] digests) {

@@ -32,6 +32,7 @@ import io.revmirror.testkit.Machine;
 import io.revmirror.testkit.SimulatedProcess;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -227,6 +228,30 @@ class PartialMirrorSyncTest extends RecoveryFixture {
         .contains("indexed");
     assertThat(mirror.getStatistics().snapshotBytes()).isPositive();
     assertThat(mirror.getStatistics().digestMismatchCount()).isZero();
+  }
+
+  @Test
+  void keyspaceThatOneBatchDropsAndCreatesBecomesReady() {
+    Mirror mirror = connectMirror(machine, List.of("a/"));
+    int leaderId =
+        nodeIds.stream().filter(id -> fleet.getNode(id).isLeader()).findFirst().orElseThrow();
+    // The leader decides the requests together once it resumes, behind the batch of the first.
+    fleet.getNodeMachine(leaderId).getProcess().pauseFor(MILLISECONDS.toNanos(100));
+    for (Runnable request :
+        List.<Runnable>of(
+            () -> writer.put(ROWS, "c/1", "second"),
+            () -> writer.dropKeyspace("a/"),
+            () -> writer.createKeyspace("a/"))) {
+      ApplicationThread.start(process, request);
+      fleet.scheduler.runForMillis(10);
+    }
+    fleet.runInterval(1);
+
+    assertThat(runTask(() -> writer.waitForKeyspace("a/", Duration.ofSeconds(5))).isReady())
+        .isTrue();
+    putRow("a/1", "second");
+    assertThat(runOnMirror(() -> mirror.readFresh(view -> view.get(ROWS, "a/1")).value()))
+        .contains("second");
   }
 
   @Test
