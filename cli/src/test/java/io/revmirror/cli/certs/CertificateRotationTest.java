@@ -377,6 +377,20 @@ class CertificateRotationTest {
   }
 
   @Test
+  void fullMirrorStopsFollowingOnceItsCertificateHasKeyPrefixes() throws Exception {
+    TlsConfig files = issueCertificate("app", Role.WRITER);
+    try (EmbeddedCluster cluster = startCluster(issueCertificate("node", Role.NODE));
+        Mirror mirror = Mirror.builder().endpoints(cluster.getEndpoints()).tls(files).connect()) {
+      replaceRights(files, Role.WRITER, "rows/");
+
+      waitForRefusal(() -> mirror.readFresh(View::getRevision), "needs all keys");
+
+      replaceRights(files, Role.WRITER);
+      waitUntil(() -> catchThrowable(() -> mirror.readFresh(View::getRevision)) == null);
+    }
+  }
+
+  @Test
   void clientCommitsAfterItsKeyPrefixesHaveChanged() throws Exception {
     TlsConfig files = issueCertificate("app", Role.WRITER);
     replaceRights(files, Role.WRITER, "rows/");

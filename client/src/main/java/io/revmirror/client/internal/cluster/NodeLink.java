@@ -436,7 +436,13 @@ public final class NodeLink implements RpcListener {
     return receiveTimer != null && receiveTimer.isSilent();
   }
 
-  private Optional<CertificateStatus> getCertificate() {
+  /** Returns whether the node has accepted a newer certificate of this process than {@code old}. */
+  public boolean hasReplacedCertificate(Optional<CertificateStatus> old) {
+    return !dialedCertificate.equals(old) && dialedCertificate.equals(getCertificate());
+  }
+
+  /** Returns the certificate with which this process dials now. */
+  public Optional<CertificateStatus> getCertificate() {
     return context.getEnvironment().getCertificateStatus().map(CertificateStatus::withoutWarning);
   }
 

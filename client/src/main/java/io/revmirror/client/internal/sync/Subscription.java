@@ -20,6 +20,7 @@ import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.rpc.RpcException;
 import io.revmirror.protocol.rpc.RpcListener;
+import io.revmirror.protocol.security.CertificateStatus;
 import io.revmirror.protocol.stream.BatchFrame;
 import io.revmirror.protocol.stream.CompressedBatchFrame;
 import io.revmirror.protocol.stream.FetchReply;
@@ -59,6 +60,7 @@ final class Subscription implements RpcListener {
   private record Source(
       NodeLink link,
       RpcConnection connection,
+      Optional<CertificateStatus> certificate,
       Subscribe request,
       SourceMonitor monitor,
       ReceiveTimer receiveTimer) {}
@@ -264,6 +266,11 @@ final class Subscription implements RpcListener {
   }
 
   private void onTick() {
+    // A stream has the rights of the certificate that opened it, and ends when that expires.
+    if (source != null && source.link().hasReplacedCertificate(source.certificate())) {
+      disconnect();
+      resetTriedNodes();
+    }
     if (source != null && isPaused) {
       source.monitor().resetTimers();
     } else if (source != null) {
@@ -301,6 +308,7 @@ final class Subscription implements RpcListener {
       triedNodeIds.add(link.getNodeId());
     }
     lastDialNanos = context.getNanoTime();
+    Optional<CertificateStatus> certificate = link.getCertificate();
     Futures.addCallback(
         link.openConnection(cluster.getClusterId(), this),
         (connection, _) -> {
@@ -308,14 +316,15 @@ final class Subscription implements RpcListener {
           if (connection == null) {
             link.markSuspected();
           } else if (source == null || source.equals(replaced)) {
-            subscribe(link, connection);
+            subscribe(link, connection, certificate);
           } else {
             connection.close();
           }
         });
   }
 
-  private void subscribe(NodeLink link, RpcConnection connection) {
+  private void subscribe(
+      NodeLink link, RpcConnection connection, Optional<CertificateStatus> certificate) {
     context.checkLoopThread();
     link.expectTopology(connection.getTopology());
     if (isPaused || isIdle() || context.isClosed() || !cluster.isCurrent(connection)) {
@@ -327,6 +336,7 @@ final class Subscription implements RpcListener {
         new Source(
             link,
             connection,
+            certificate,
             subscriber.createRequest(connection),
             new SourceMonitor(subscriber.getRevision()),
             new ReceiveTimer(connection));
