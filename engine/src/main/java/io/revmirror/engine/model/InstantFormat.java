@@ -21,8 +21,8 @@ public final class InstantFormat {
   private static final String UTC_FORM = "0000-00-00T00:00:00.000000000";
   private static final int SECONDS_END = UTC_FORM.indexOf('.');
   private static final int MAX_SECOND_DIGITS = 17;
-  private static final Instant MIN_INSTANT = Instant.parse("0000-01-01T00:00:00Z");
-  private static final Instant MAX_INSTANT = Instant.parse("9999-12-31T23:59:59.999999999Z");
+  public static final Instant MIN_INSTANT = Instant.parse("0000-01-01T00:00:00Z");
+  public static final Instant MAX_INSTANT = Instant.parse("9999-12-31T23:59:59.999999999Z");
   private static final DateTimeFormatter FORMATTER =
       new DateTimeFormatterBuilder().appendInstant(FRACTION_DIGITS).toFormatter(Locale.ROOT);
 

@@ -3,6 +3,7 @@ package io.revmirror.client.internal.api;
 import io.revmirror.client.internal.codec.QueryValues;
 import io.revmirror.engine.model.FieldType;
 import io.revmirror.engine.model.IndexField;
+import io.revmirror.engine.model.InstantFormat;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
@@ -41,6 +42,17 @@ final class QueryConversion {
       IndexField field,
       DefaultQuery.@Nullable Bound bound,
       boolean isLower) {
+    if (bound != null
+        && field.type() == FieldType.INSTANT
+        && bound.value() instanceof Instant instant) {
+      // No row has an instant beyond these limits.
+      if (instant.isAfter(InstantFormat.MAX_INSTANT)) {
+        return new DefaultQuery.Bound(InstantFormat.MAX_INSTANT, !isLower);
+      }
+      if (instant.isBefore(InstantFormat.MIN_INSTANT)) {
+        return new DefaultQuery.Bound(InstantFormat.MIN_INSTANT, isLower);
+      }
+    }
     if (bound == null || !needsConversion(bound.value(), field)) {
       return bound;
     }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** A thread-safe cache of one mapper's class descriptions. */
 final class ClassCatalog {
   private final JsonBinding<?> binding;
-  private final Map<Type, ClassDescription> descriptions = new ConcurrentHashMap<>();
+  private final Map<Class<?>, ClassDescription> descriptions = new ConcurrentHashMap<>();
   private final Map<Class<?>, ClassLayout> layouts = new ConcurrentHashMap<>();
 
   ClassCatalog(JsonBinding<?> binding) {
@@ -30,12 +30,7 @@ final class ClassCatalog {
   }
 
   ClassDescription getDescription(Class<?> type) {
-    return getDescription(type, type);
-  }
-
-  /** Describes {@code rawClass} with the type arguments of {@code type}. */
-  ClassDescription getDescription(Class<?> rawClass, Type type) {
-    return descriptions.computeIfAbsent(type, _ -> describeClass(rawClass, type));
+    return descriptions.computeIfAbsent(type, this::describeClass);
   }
 
   /**
@@ -87,6 +82,11 @@ final class ClassCatalog {
     }
   }
 
+  /** Describes {@code subclass} with the type arguments that {@code type} implies for it. */
+  TypeDescription describeSubtype(Type type, Class<?> subclass) {
+    return describeType(binding.createInspector().specializeType(type, subclass));
+  }
+
   /** Returns the other classes that a value of {@code bean} in {@code parent} is known to have. */
   Set<Class<?>> listSubtypes(BeanType bean, TypeDescription.@Nullable Member parent) {
     Set<Class<?>> subtypes = new LinkedHashSet<>(bean.subtypes().values());
@@ -115,9 +115,9 @@ final class ClassCatalog {
     return new ClassLayout(type, bean, getDescription(type).properties(), binding);
   }
 
-  private ClassDescription describeClass(Class<?> rawClass, Type type) {
+  private ClassDescription describeClass(Class<?> type) {
     try {
-      return isApplicationClass(rawClass) ? binding.describeClass(type) : ClassDescription.EMPTY;
+      return isApplicationClass(type) ? binding.describeClass(type) : ClassDescription.EMPTY;
     } catch (IllegalArgumentException _) {
       // The class is not a valid bean. It has a custom serializer, or encoding reports the error.
       return ClassDescription.EMPTY;

@@ -1,7 +1,6 @@
 package io.revmirror.client.internal.codec;
 
 import java.lang.reflect.Member;
-import java.lang.reflect.Type;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +22,6 @@ public record ClassDescription(
    * @param name the member name that the mapper writes
    * @param aliases the other member names that it reads
    * @param valueClass the declared class or, for collections and maps, that of the innermost values
-   * @param valueType the generic type of {@code valueClass}
    * @param referencedClasses all classes in the declared type, and subtypes that the property lists
    * @param toUnwrappedName for {@code @JsonUnwrapped}, maps a stored name to that in {@code
    *     valueClass}, or to null
@@ -36,7 +34,6 @@ public record ClassDescription(
       String name,
       List<String> aliases,
       Class<?> valueClass,
-      Type valueType,
       List<Class<?>> referencedClasses,
       @Nullable Function<String, @Nullable String> toUnwrappedName,
       boolean isComputed,

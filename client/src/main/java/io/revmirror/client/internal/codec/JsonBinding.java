@@ -38,7 +38,11 @@ public interface JsonBinding<T> {
       Object value, Inclusion inclusion, BiConsumer<String, @Nullable Object> sourceListener)
       throws IOException;
 
-  /** Encodes {@code value} with the annotations of property {@code name} of {@code owner}. */
+  /**
+   * Encodes {@code value} with the annotations of property {@code name} of {@code owner}, if any.
+   *
+   * @throws IOException if the application's own serializer writes an object that contains it
+   */
   byte[] writeProperty(Class<?> owner, String name, Object value) throws IOException;
 
   /**

@@ -131,8 +131,16 @@ public final class JsonCodec<T> implements ValueCodec<T> {
       encoded = null;
     }
     if (!Arrays.equals(encoded, bytes)) {
-      verifier.verifyDocument(
-          bytes, path -> IndexedPaths.isIndexed(indexes.getCatalog(), key, path));
+      try {
+        verifier.verifyDocument(
+            bytes, path -> IndexedPaths.isIndexed(indexes.getCatalog(), key, path));
+      } catch (IOException e) {
+        // The mapper's own encoding needs no guess, even where the verifier cannot follow it.
+        if (encoded == null
+            || !Arrays.equals(binding.writeValue(value, Inclusion.CONFIGURED), bytes)) {
+          throw e;
+        }
+      }
       if (encoded != null) {
         IndexKeyCheck.checkRow(queryValues, key, bytes, encoded, indexes);
       }
@@ -153,7 +161,7 @@ public final class JsonCodec<T> implements ValueCodec<T> {
    */
   @Override
   public byte[] encode(T value) throws IOException {
-    return isTreeTable ? binding.writeValue(value, Inclusion.CONFIGURED) : encodeRow(null, value);
+    return encodeRow(null, value);
   }
 
   @Override
@@ -204,6 +212,9 @@ public final class JsonCodec<T> implements ValueCodec<T> {
   /** Returns null if only a wider inclusion ensures that a merge stores every changed member. */
   private byte @Nullable [] addImpliedMembers(
       byte[] bytes, T value, boolean isMerged, Inclusion inclusion) throws IOException {
+    if (isTreeTable) {
+      return bytes;
+    }
     boolean isConfigured = inclusion == Inclusion.CONFIGURED;
     ImpliedMembers members = ImpliedMembers.createForRow(binding, catalog);
     if (isConfigured

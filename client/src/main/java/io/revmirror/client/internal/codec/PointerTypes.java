@@ -10,7 +10,6 @@ import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -23,20 +22,38 @@ final class PointerTypes {
   /** {@code declaration} is null if the path has no property. */
   record Target(Type type, @Nullable Declaration declaration) {}
 
+  record Step(Class<?> owner, String name) {}
+
   private record Visit(String typeName, @Nullable Declaration declaration, List<String> path) {}
 
   private final ClassCatalog catalog;
   private final List<Target> targets = new ArrayList<>();
+  private final List<Step> steps = new ArrayList<>();
   private final Set<Visit> visits = new HashSet<>();
+  private @Nullable Class<?> openClass;
 
   private PointerTypes(ClassCatalog catalog) {
     this.catalog = catalog;
   }
 
-  static List<Target> findTargets(Class<?> rootClass, String pointer, ClassCatalog catalog) {
+  static PointerTypes resolvePointer(Class<?> rootClass, String pointer, ClassCatalog catalog) {
     PointerTypes search = new PointerTypes(catalog);
     search.visitType(rootClass, null, IndexedPaths.splitPointer(pointer));
-    return List.copyOf(search.targets);
+    return search;
+  }
+
+  List<Target> getTargets() {
+    return targets;
+  }
+
+  /** Returns each member on the path that holds an enclosing object, or that its class lacks. */
+  List<Step> getSteps() {
+    return steps;
+  }
+
+  /** Returns a polymorphic class on the path that lists no subtypes and lacks the next member. */
+  @Nullable Class<?> getOpenClass() {
+    return openClass;
   }
 
   private void visitType(Type type, @Nullable Declaration declaration, List<String> path) {
@@ -54,14 +71,18 @@ final class PointerTypes {
         visitType(content, declaration, isIndex ? remainingPath : path);
       }
       case MapType map -> visitType(map.valueType(), declaration, remainingPath);
-      case BeanType bean -> visitSubtypes(bean, declaration, path);
+      case BeanType bean -> visitSubtypes(type, bean, declaration, path);
       case ScalarType(Class<?> scalar) ->
-          visitSubtypes(new BeanType(scalar, List.of(), false, null, Map.of()), declaration, path);
+          visitSubtypes(type, BeanType.ofEmpty(scalar), declaration, path);
     }
   }
 
-  private void visitSubtypes(BeanType bean, @Nullable Declaration declaration, List<String> path) {
+  private void visitSubtypes(
+      Type type, BeanType bean, @Nullable Declaration declaration, List<String> path) {
     Member parent = declaration == null ? null : declaration.member();
+    if (declaration != null) {
+      steps.add(new Step(declaration.owner(), declaration.member().name()));
+    }
     JsonTypeInfo.Value typeInfo = bean.findTypeInfo(parent);
     boolean isWrapped =
         typeInfo != null
@@ -73,24 +94,34 @@ final class PointerTypes {
     if (memberPath.isEmpty()) {
       return;
     }
-    visitMembers(bean, UnaryOperator.identity(), memberPath, new HashSet<>());
-    for (Class<?> subtype : catalog.listSubtypes(bean, parent)) {
-      if (catalog.describeType(subtype) instanceof BeanType owner) {
+    Set<Class<?>> subtypes = catalog.listSubtypes(bean, parent);
+    boolean hasMember = visitMembers(bean, UnaryOperator.identity(), memberPath, new HashSet<>());
+    if (!hasMember && typeInfo != null && subtypes.isEmpty()) {
+      openClass = bean.rawClass();
+    }
+    for (Class<?> subtype : subtypes) {
+      if (catalog.describeSubtype(type, subtype) instanceof BeanType owner) {
         visitMembers(owner, UnaryOperator.identity(), memberPath, new HashSet<>());
       }
     }
   }
 
-  private void visitMembers(
+  /** Returns whether {@code bean} has the first member of {@code path}. */
+  private boolean visitMembers(
       BeanType bean,
       UnaryOperator<String> toStoredName,
       List<String> path,
       Set<Class<?>> enclosingClasses) {
     enclosingClasses.add(bean.rawClass());
-    for (Member member : bean.members()) {
+    boolean hasMember = false;
+    for (int index = 0; index < bean.members().size(); index++) {
+      Member member = bean.members().get(index);
       UnaryOperator<String> toOuterName = member.toStoredName();
       if (toOuterName == null) {
-        if (toStoredName.apply(member.name()).equals(path.getFirst())) {
+        String segment =
+            bean.isArrayShaped() ? Integer.toString(index) : toStoredName.apply(member.name());
+        if (segment.equals(path.getFirst())) {
+          hasMember = true;
           visitType(
               member.type(),
               new Declaration(bean.rawClass(), member),
@@ -98,10 +129,15 @@ final class PointerTypes {
         }
       } else if (catalog.describeType(member.type()) instanceof BeanType part
           && !enclosingClasses.contains(part.rawClass())) {
-        visitMembers(
-            part, name -> toStoredName.apply(toOuterName.apply(name)), path, enclosingClasses);
+        hasMember |=
+            visitMembers(
+                part, name -> toStoredName.apply(toOuterName.apply(name)), path, enclosingClasses);
       }
     }
+    if (!hasMember && ClassCatalog.isApplicationClass(bean.rawClass())) {
+      steps.add(new Step(bean.rawClass(), path.getFirst()));
+    }
     enclosingClasses.remove(bean.rawClass());
+    return hasMember;
   }
 }

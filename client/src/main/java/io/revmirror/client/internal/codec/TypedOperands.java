@@ -47,7 +47,7 @@ public final class TypedOperands {
       JsonTree value = isElement ? new ArrayTree(List.of(tree)) : tree;
       Inclusion inclusion = role == Role.ADDED_ELEMENT ? Inclusion.NON_NULL : Inclusion.ALWAYS;
       List<JsonTree> results =
-          PointerTypes.findTargets(rootClass, pointer, catalog).stream()
+          PointerTypes.resolvePointer(rootClass, pointer, catalog).getTargets().stream()
               .map(target -> completeValue(value, target.type(), inclusion))
               .distinct()
               .toList();

@@ -6,6 +6,7 @@ import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
+import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -161,7 +162,26 @@ final class ValueComparison {
           .mapToObj(index -> Array.get(content, index))
           .toList();
     }
-    return binding.isTree(content) ? convertValue(content, Object.class) : content;
+    return binding.isTree(content)
+        ? convertTree(JsonText.parseTree(binding.writeValue(content, Inclusion.CONFIGURED)))
+        : content;
+  }
+
+  /** The mapper's own conversion could round a number in the same way as its read of the row. */
+  private static @Nullable Object convertTree(JsonTree tree) {
+    return switch (tree) {
+      case JsonTree.Scalar scalar when scalar.isString() -> scalar.text();
+      case JsonTree.Scalar scalar when scalar.isNumber() -> new BigDecimal(scalar.text());
+      case JsonTree.Scalar scalar ->
+          scalar.isNullOrAbsent() ? null : Boolean.valueOf(scalar.text());
+      case JsonTree.ArrayTree array ->
+          array.elements().stream().map(ValueComparison::convertTree).toList();
+      case JsonTree.ObjectTree object -> {
+        Map<String, @Nullable Object> members = new HashMap<>();
+        object.members().forEach((name, member) -> members.put(name, convertTree(member)));
+        yield members;
+      }
+    };
   }
 
   private @Nullable Difference compareObjects(Object expected, Object actual) throws IOException {

@@ -15,6 +15,7 @@ import io.revmirror.client.Table;
 import io.revmirror.engine.model.FieldType;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.IndexField;
+import io.revmirror.engine.model.InstantFormat;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.StoredRow;
 import java.io.IOException;
@@ -107,6 +108,26 @@ class QueryConversionTest {
   }
 
   @Test
+  void boundBeyondTheYearsOfAnInstantFieldSelectsAllOrNothing() {
+    Query<?> all = Table.ofJson("", Event.class).getIndex("index").select();
+    List<IndexField> fields = List.of(IndexField.ofJson("/at", FieldType.INSTANT));
+    DefaultQuery<?> unlimited =
+        QueryConversion.convertBounds(
+            DefaultQuery.from(all.greaterThan(Instant.MIN).lessThan(Instant.MAX)), fields, 0);
+    DefaultQuery<?> empty =
+        QueryConversion.convertBounds(
+            DefaultQuery.from(all.atLeast(Instant.MAX).atMost(Instant.MIN)), fields, 0);
+
+    assertThat(
+            List.of(unlimited.lowerBound, unlimited.upperBound, empty.lowerBound, empty.upperBound))
+        .containsExactly(
+            new DefaultQuery.Bound(InstantFormat.MIN_INSTANT, true),
+            new DefaultQuery.Bound(InstantFormat.MAX_INSTANT, true),
+            new DefaultQuery.Bound(InstantFormat.MAX_INSTANT, false),
+            new DefaultQuery.Bound(InstantFormat.MIN_INSTANT, false));
+  }
+
+  @Test
   void refusesFormatsThatAnIndexCannotOrder() {
     Table<Event> decimal =
         Table.ofJson("", Event.class, new ObjectMapper().registerModule(new JavaTimeModule()));
@@ -157,7 +178,8 @@ class QueryConversionTest {
   private static void assertBoundsAreExact(
       Table<?> table, String pointer, Object stored, Instant decoded) {
     Query<?> all = table.getIndex("index").select();
-    for (Instant bound : INSTANTS) {
+    for (Instant bound :
+        Stream.concat(INSTANTS.stream(), Stream.of(Instant.MIN, Instant.MAX)).toList()) {
       int order = decoded.compareTo(bound);
       assertThat(
               Stream.of(

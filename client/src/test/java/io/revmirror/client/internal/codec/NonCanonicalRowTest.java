@@ -269,6 +269,9 @@ Level      | {'level':'200'} | /level
 Permit     | {'user':'$UPPER'} | /user
 Permit     | {'by_user_1':'$UPPER'} | /by_user_1
 Permit     | {'Level':3} | /level
+Unusual    | {'wrapped':{'holder':{'user':'$UPPER'}}} | /wrapped/holder/user
+Unusual    | {'pair':['a','$UPPER']} | /pair/1
+Extensible | {'owner':'$UPPER'} | /owner
 """)
   void guessedRowFailsWithoutAnIndex(String className, String json, String member)
       throws Exception {
@@ -314,14 +317,11 @@ Sparse     | {'named':{'a':{}}} | /named/a/locked | BOOLEAN |
 Unusual    | {'principal':{'type':'owner'}} | /principal/type | STRING |
 Unusual    | {'principal':{'name':'a'}} | /principal/type | STRING |
 Unusual    | {'external':{},'kind':'other'} | /kind | STRING |
-Unusual    | {'wrapped':{'holder':{'user':'$UPPER'}}} | /wrapped/holder/user | STRING |
 Unusual    | {} | /fixed | STRING |
 Unusual    | {'fixed':'viewer'} | /fixed | STRING |
 Merged     | {'merged':['viewer']} | /merged | STRING |
-Unusual    | {'pair':['a','$UPPER']} | /pair/1 | STRING |
 Permit     | {'role':'root'} | /role | STRING |
 Permit     | {'role':'VIEWER'} | /level | INTEGER |
-Extensible | {'owner':'$UPPER'} | /owner | STRING |
 Device     | {} | /active | STRING |
 Device     | {} | /level | STRING |
 Device     | {} | /weight | INTEGER |

@@ -9,4 +9,9 @@ interface EncodingCheck {
 
   /** Consumes the next value of {@code scan}, which is neither null nor an array. */
   void checkValue(EncodingScan scan) throws IOException;
+
+  /** Consumes the next value, which is an array. Like an index, the default reads its elements. */
+  default void checkArray(EncodingScan scan) throws IOException {
+    scan.checkElements(this);
+  }
 }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** One pass of a {@link EncodingCheck} over a document that the mapper has accepted. */
 final class EncodingScan {
@@ -11,6 +12,9 @@ final class EncodingScan {
   private static final int MAX_DEPTH = 1000;
 
   final JsonInput input;
+
+  /** The position of the bean whose member is about to be checked. */
+  int ownerStart;
 
   /** The member names that lead to the current value, as the class names them. */
   private String[] path = new String[4];
@@ -24,17 +28,70 @@ final class EncodingScan {
     this.isIndexed = isIndexed;
   }
 
-  /** Applies {@code check} to the next value or, as an index does, to each of its elements. */
+  /** Applies {@code check} to the next value, unless that is null. */
   void checkValue(EncodingCheck check) throws IOException {
     if (input.peekByte() == '[') {
-      for (boolean hasItem = input.seekFirstItem('[', ']');
-          hasItem;
-          hasItem = input.seekNextItem(']')) {
-        checkValue(check);
-      }
+      check.checkArray(this);
     } else if (!input.trySkipNull()) {
       check.checkValue(this);
     }
+  }
+
+  void checkElements(EncodingCheck check) throws IOException {
+    for (boolean hasItem = input.seekFirstItem('[', ']');
+        hasItem;
+        hasItem = input.seekNextItem(']')) {
+      checkValue(check);
+    }
+  }
+
+  /**
+   * If the next value is an array of a string and one more element, returns that string and moves
+   * to the element. Otherwise returns null and stays.
+   */
+  @Nullable String tryEnterTypeWrapper() {
+    int start = input.getPosition();
+    if (input.seekFirstItem('[', ']') && input.peekByte() == '"') {
+      String typeId = input.readString();
+      if (input.seekNextItem(']')) {
+        int valueStart = input.getPosition();
+        skipValue();
+        if (!input.seekNextItem(']')) {
+          input.setPosition(valueStart);
+          return typeId;
+        }
+      }
+    }
+    input.setPosition(start);
+    return null;
+  }
+
+  /** Returns the text of member {@code name} of the object at {@code objectStart}, and stays. */
+  @Nullable String findMemberText(int objectStart, String name) {
+    int position = input.getPosition();
+    String text = null;
+    input.setPosition(objectStart);
+    for (boolean hasMember = input.seekFirstItem('{', '}');
+        hasMember;
+        hasMember = input.seekNextItem('}')) {
+      if (input.readKey().equals(name)) {
+        text = readText();
+        break;
+      }
+      skipValue();
+    }
+    input.setPosition(position);
+    return text;
+  }
+
+  /** Returns the JSON of the value at {@code start}, and stays. */
+  String copyValue(int start) {
+    int position = input.getPosition();
+    input.setPosition(start);
+    skipValue();
+    String json = input.copyText(start);
+    input.setPosition(position);
+    return json;
   }
 
   void enterMember(String name) {
@@ -62,7 +119,7 @@ final class EncodingScan {
     return input.copyText(start);
   }
 
-  /** Fails the row, unless the mapper accepts nonstandard JSON and the scan has met some. */
+  /** Fails the row, unless the scan has met nonstandard JSON and must be repeated without it. */
   void reject(String problem) throws IOException {
     if (!input.isDeclined()) {
       throw new IOException("member /" + String.join("/", getPath()) + " " + problem);

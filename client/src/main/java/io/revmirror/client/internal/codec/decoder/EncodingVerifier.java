@@ -3,7 +3,6 @@ package io.revmirror.client.internal.codec.decoder;
 import static java.lang.invoke.MethodType.methodType;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.revmirror.client.internal.codec.decoder.ObjectCheck.MemberCheck;
 import io.revmirror.client.internal.codec.decoder.ScalarChecks.TextWriter;
 import io.revmirror.client.internal.codec.decoder.TypeDescription.BeanType;
@@ -12,13 +11,13 @@ import io.revmirror.client.internal.codec.decoder.TypeDescription.Member;
 import io.revmirror.client.internal.codec.decoder.TypeDescription.ScalarType;
 import io.revmirror.client.internal.codec.decoder.TypeDescription.WrapperType;
 import java.io.IOException;
+import java.lang.reflect.Modifier;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
@@ -51,12 +50,21 @@ public final class EncodingVerifier {
 
     @Override
     public void checkValue(EncodingScan scan) throws IOException {
+      getCheck().checkValue(scan);
+    }
+
+    @Override
+    public void checkArray(EncodingScan scan) throws IOException {
+      getCheck().checkArray(scan);
+    }
+
+    private EncodingCheck getCheck() throws IOException {
       EncodingCheck current = check;
       if (current == null) {
         current = createCheck(type, member, writer);
         check = current;
       }
-      current.checkValue(scan);
+      return current;
     }
   }
 
@@ -70,7 +78,8 @@ public final class EncodingVerifier {
   public EncodingVerifier(Class<?> type, MapperInspector mapper, PropertyWriter propertyWriter) {
     this.mapper = mapper;
     this.propertyWriter = propertyWriter;
-    this.rootCheck = new LazyCheck(type, null, this::writeText);
+    EncodingCheck check = new LazyCheck(type, null, this::writeText);
+    this.rootCheck = mapper.hasRootName() ? createEntryCheck(EncodingCheck.NONE, check) : check;
   }
 
   /**
@@ -80,9 +89,27 @@ public final class EncodingVerifier {
    * @throws IOException naming the member
    */
   public void verifyDocument(byte[] json, Predicate<List<String>> isIndexed) throws IOException {
+    if (!scanDocument(json, isIndexed) && !scanDocument(toStandardJson(json), isIndexed)) {
+      throw new IOException("the value is not standard JSON, so its members cannot be checked");
+    }
+  }
+
+  /** Returns false if {@code json} has syntax that only a lenient mapper accepts. */
+  private boolean scanDocument(byte[] json, Predicate<List<String>> isIndexed) throws IOException {
     JsonInput input = new JsonInput(json, /* declinesUnusualText= */ false);
     input.skipWhitespace();
     new EncodingScan(input, isIndexed).checkValue(rootCheck);
+    return !input.isDeclined();
+  }
+
+  private byte[] toStandardJson(byte[] json) {
+    try {
+      return mapper
+          .writeValue(mapper.readValue(Object.class, new String(json, UTF_8)))
+          .getBytes(UTF_8);
+    } catch (IOException | RuntimeException _) {
+      return json;
+    }
   }
 
   /** Only the application knows what its own deserializer reads, but queries use its serializer. */
@@ -91,22 +118,77 @@ public final class EncodingVerifier {
     boolean isCustom =
         (member != null && member.isCustom())
             || StandardBindings.hasCustomDeserializer(mapper, type);
-    return switch (mapper.describeType(type)) {
-      case ScalarType(Class<?> scalar) when scalar == UUID.class ->
-          ScalarChecks.createUuidCheck(writer);
-      case ScalarType(Class<?> scalar) when scalar.isEnum() ->
-          ScalarChecks.createEnumCheck(scalar, writer, mapper);
-      case ScalarType(Class<?> scalar)
-          when !isCustom && member != null && !member.subtypes().isEmpty() ->
-          createBeanCheck(new BeanType(scalar, List.of(), false, null, Map.of()), member);
-      case ScalarType(Class<?> scalar) when !isCustom ->
-          ScalarChecks.createCoercionCheck(methodType(scalar).wrap().returnType());
-      case WrapperType(Type content, _) when !isCustom && !content.equals(type) ->
-          createCheck(content, member, writer);
-      case MapType map when !isCustom -> createMapCheck(map, member, writer);
-      case BeanType bean when !isCustom -> createBeanCheck(bean, member);
-      default -> EncodingCheck.NONE;
+    TypeDescription description = mapper.describeType(type);
+    if (isCustom) {
+      return description instanceof ScalarType(Class<?> scalar)
+          ? createScalarCheck(scalar, writer, /* isCustom= */ true)
+          : EncodingCheck.NONE;
+    }
+    BeanType bean =
+        switch (description) {
+          case BeanType declared -> declared;
+          case ScalarType(Class<?> scalar) -> BeanType.ofEmpty(scalar);
+          default -> null;
+        };
+    EncodingCheck check;
+    if (bean != null && isPolymorphic(bean, member)) {
+      check =
+          new SubtypeCheck(
+              type,
+              bean,
+              member,
+              mapper,
+              (subtype, typeIdMember) ->
+                  createConcreteCheck(
+                      mapper.specializeType(type, subtype), null, writer, typeIdMember));
+    } else {
+      Type decodedType = description instanceof BeanType ? mapper.findDecodedType(type) : type;
+      check = createConcreteCheck(decodedType, member, writer, null);
+    }
+    return switch (description) {
+      case ScalarType(Class<?> scalar) when scalar == String.class || scalar == Object.class ->
+          check;
+      case ScalarType(Class<?> scalar) ->
+          new EmptyValueCheck(
+              methodType(scalar).wrap().returnType(), /* isScalar= */ true, mapper, check);
+      default -> new EmptyValueCheck(type, /* isScalar= */ false, mapper, check);
     };
+  }
+
+  private boolean isPolymorphic(BeanType bean, @Nullable Member parent) {
+    return bean.findTypeInfo(parent) != null
+        || (mapper.hasDefaultTyping() && !Modifier.isFinal(bean.rawClass().getModifiers()));
+  }
+
+  /** Returns the check of a value whose class is exactly that of {@code type}. */
+  private EncodingCheck createConcreteCheck(
+      Type type, @Nullable Member member, TextWriter writer, @Nullable MemberCheck typeIdMember)
+      throws IOException {
+    return switch (mapper.describeType(type)) {
+      case ScalarType(Class<?> scalar) when scalar == Void.class && typeIdMember != null ->
+          createBeanCheck(BeanType.ofEmpty(scalar), typeIdMember);
+      case ScalarType(Class<?> scalar) -> createScalarCheck(scalar, writer, /* isCustom= */ false);
+      case WrapperType(Type content, _) when content.equals(type) -> EncodingCheck.NONE;
+      case WrapperType(Type content, boolean isArray) -> {
+        EncodingCheck check = new LazyCheck(content, member, writer);
+        yield isArray ? new ArrayCheck(check, mapper.hasDefaultTyping()) : check;
+      }
+      case MapType map -> createMapCheck(map, member, writer);
+      case BeanType bean -> createBeanCheck(bean, typeIdMember);
+    };
+  }
+
+  private EncodingCheck createScalarCheck(Class<?> scalar, TextWriter writer, boolean isCustom)
+      throws IOException {
+    if (scalar == UUID.class) {
+      return ScalarChecks.createUuidCheck(writer, isCustom, mapper);
+    }
+    if (scalar.isEnum()) {
+      return ScalarChecks.createEnumCheck(scalar, writer, mapper);
+    }
+    return isCustom
+        ? EncodingCheck.NONE
+        : ScalarChecks.createCoercionCheck(methodType(scalar).wrap().returnType());
   }
 
   private EncodingCheck createMapCheck(MapType map, @Nullable Member member, TextWriter writer)
@@ -116,10 +198,13 @@ public final class EncodingVerifier {
           case ScalarType(Class<?> key) when key.isEnum() ->
               ScalarChecks.createEnumCheck(key, this::writeText, mapper);
           case ScalarType(Class<?> key) when key == UUID.class ->
-              ScalarChecks.createUuidCheck(this::writeKey);
+              ScalarChecks.createUuidCheck(this::writeKey, /* isCustom= */ true, mapper);
           default -> EncodingCheck.NONE;
         };
-    EncodingCheck valueCheck = new LazyCheck(map.valueType(), member, writer);
+    return createEntryCheck(keyCheck, new LazyCheck(map.valueType(), member, writer));
+  }
+
+  private static EncodingCheck createEntryCheck(EncodingCheck keyCheck, EncodingCheck valueCheck) {
     return scan -> {
       JsonInput input = scan.input;
       if (input.peekByte() != '{') {
@@ -139,47 +224,21 @@ public final class EncodingVerifier {
     };
   }
 
-  /**
-   * A polymorphic type has the members of all its subtypes, and of those that {@code parent} lists.
-   */
-  private EncodingCheck createBeanCheck(BeanType bean, @Nullable Member parent) throws IOException {
-    Map<String, Class<?>> subtypes = new LinkedHashMap<>(bean.subtypes());
-    if (parent != null) {
-      subtypes.putAll(parent.subtypes());
-    }
-    List<StoredMember> members = listStoredMembers(bean, new HashSet<>());
-    for (Class<?> subtype : subtypes.values()) {
-      if (subtype != bean.rawClass() && mapper.describeType(subtype) instanceof BeanType owner) {
-        members.addAll(listStoredMembers(owner, new HashSet<>()));
-      }
-    }
+  private EncodingCheck createBeanCheck(BeanType bean, @Nullable MemberCheck typeIdMember) {
     Map<String, MemberCheck> checks = new LinkedHashMap<>();
-    Map<String, Type> types = new LinkedHashMap<>();
-    for (StoredMember stored : members) {
-      Type type = stored.member().type();
-      boolean isAmbiguous = !types.computeIfAbsent(stored.name(), _ -> type).equals(type);
-      EncodingCheck check =
-          isAmbiguous ? EncodingCheck.NONE : createMemberCheck(stored.owner(), stored.member());
-      if (isAmbiguous || !checks.containsKey(stored.name())) {
-        checks.put(stored.name(), new MemberCheck(stored.name(), stored.aliases(), check));
-      }
+    for (StoredMember stored : listStoredMembers(bean, new HashSet<>())) {
+      EncodingCheck check = createMemberCheck(stored.owner(), stored.member());
+      checks.putIfAbsent(stored.name(), new MemberCheck(stored.name(), stored.aliases(), check));
     }
-    JsonTypeInfo.Value typeInfo =
-        parent != null && parent.typeInfo() != null ? parent.typeInfo() : bean.typeInfo();
-    if (typeInfo != null && typeInfo.getIdType() != JsonTypeInfo.Id.NONE) {
-      if (typeInfo.getInclusionType() == JsonTypeInfo.As.WRAPPER_OBJECT) {
-        return EncodingCheck.NONE;
-      }
-      String name =
-          Objects.requireNonNullElse(typeInfo.getPropertyName(), "").isEmpty()
-              ? typeInfo.getIdType().getDefaultPropertyName()
-              : typeInfo.getPropertyName();
-      if (name != null && typeInfo.getInclusionType() != JsonTypeInfo.As.EXTERNAL_PROPERTY) {
-        EncodingCheck check = ScalarChecks.createTypeIdCheck(subtypes.keySet());
-        checks.put(name, new MemberCheck(name, List.of(), check));
-      }
+    if (typeIdMember != null) {
+      checks.put(typeIdMember.name(), typeIdMember);
     }
-    return new ObjectCheck(List.copyOf(checks.values()), bean.ignoresCase());
+    Type otherType = bean.anySetterType();
+    return new ObjectCheck(
+        List.copyOf(checks.values()),
+        otherType == null ? EncodingCheck.NONE : new LazyCheck(otherType, null, this::writeText),
+        bean.ignoresCase(),
+        bean.isArrayShaped());
   }
 
   /** Replaces each unwrapped member of {@code bean} by the members of its class. */
@@ -216,7 +275,7 @@ public final class EncodingVerifier {
           try {
             return toText(propertyWriter.writeProperty(owner, member.name(), value));
           } catch (IOException | ClassCastException _) {
-            // The owner does not write this member, or its serializer takes a wrapper of value.
+            // A serializer of the application writes an object that contains value.
             return writeText(value);
           }
         });

@@ -6,6 +6,7 @@ import java.lang.reflect.Type;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reports how a mapper of either Jackson version decodes. {@link StandardBindings} judges it. */
 public interface MapperInspector {
@@ -35,6 +36,10 @@ public interface MapperInspector {
    */
   boolean hasGlobalOverride();
 
+  boolean hasDefaultTyping();
+
+  boolean hasRootName();
+
   ParserLimits getParserLimits();
 
   /** Returns whether {@code type} has a mix-in or a configuration override. */
@@ -53,7 +58,21 @@ public interface MapperInspector {
    */
   List<String> findMemberNames(Constructor<?> constructor) throws IOException;
 
+  /**
+   * Returns the subtype of {@code type} that the mapper always creates instead, or {@code type}.
+   */
+  Type findDecodedType(Type type) throws IOException;
+
+  /** Returns {@code subclass} with the type arguments that {@code type} implies for it. */
+  Type specializeType(Type type, Class<?> subclass);
+
+  /** Returns the class, without its type arguments, that a class name as a type id selects. */
+  @Nullable Class<?> findClass(String typeId);
+
   Object readValue(Type type, String json) throws IOException;
+
+  /** Decodes {@code json} as in a row, where unknown members are ignored. */
+  @Nullable Object readRowPart(Type type, String json) throws IOException;
 
   String writeValue(Object value) throws IOException;
 }

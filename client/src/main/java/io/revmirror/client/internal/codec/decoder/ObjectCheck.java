@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** Checks the member names of a bean, and passes each known member to its own check. */
 final class ObjectCheck implements EncodingCheck {
@@ -21,7 +20,19 @@ final class ObjectCheck implements EncodingCheck {
   private final Map<String, Integer> indexesByNameOrAlias = new HashMap<>();
   private final List<String> namesAndAliases;
 
-  ObjectCheck(List<MemberCheck> members, boolean ignoresCase) {
+  /** The check of the members that the class does not name. */
+  private final EncodingCheck otherCheck;
+
+  /** Whether an array holds the members in their order. */
+  private final boolean isArrayShaped;
+
+  ObjectCheck(
+      List<MemberCheck> members,
+      EncodingCheck otherCheck,
+      boolean ignoresCase,
+      boolean isArrayShaped) {
+    this.otherCheck = otherCheck;
+    this.isArrayShaped = isArrayShaped;
     this.members = members.toArray(MemberCheck[]::new);
     this.ignoresCase = ignoresCase;
     for (int index = 0; index < members.size(); index++) {
@@ -45,6 +56,7 @@ final class ObjectCheck implements EncodingCheck {
     for (boolean hasMember = input.seekFirstItem('{', '}');
         hasMember;
         hasMember = input.seekNextItem('}')) {
+      scan.ownerStart = objectStart;
       if (nextIndex < members.length && input.trySkipLiteral(members[nextIndex].prefix)) {
         input.skipWhitespace();
         checkMember(scan, members[nextIndex++]);
@@ -58,6 +70,23 @@ final class ObjectCheck implements EncodingCheck {
       } else {
         checkOtherName(scan, storedName, objectStart);
       }
+    }
+  }
+
+  @Override
+  public void checkArray(EncodingScan scan) throws IOException {
+    if (!isArrayShaped) {
+      scan.checkElements(this);
+      return;
+    }
+    int index = 0;
+    for (boolean hasItem = scan.input.seekFirstItem('[', ']');
+        hasItem;
+        hasItem = scan.input.seekNextItem(']')) {
+      scan.enterMember(Integer.toString(index));
+      scan.checkValue(index < members.length ? members[index].check : EncodingCheck.NONE);
+      scan.exitMember();
+      index++;
     }
   }
 
@@ -75,13 +104,15 @@ final class ObjectCheck implements EncodingCheck {
             : SimilarNames.findResembling(storedName, namesAndAliases);
     Integer index = indexesByNameOrAlias.get(knownName);
     if (index == null) {
-      scan.skipValue();
+      scan.enterMember(storedName);
+      scan.checkValue(otherCheck);
+      scan.exitMember();
       return;
     }
     MemberCheck member = members[index];
     int valueStart = scan.input.getPosition();
     String storedText = scan.readText();
-    String exactText = findMemberText(scan, objectStart, member.name);
+    String exactText = scan.findMemberText(objectStart, member.name);
     scan.input.setPosition(valueStart);
     scan.enterMember(member.name);
     if (ignoresCase ? storedName.equalsIgnoreCase(knownName) : storedName.equals(knownName)) {
@@ -95,19 +126,5 @@ final class ObjectCheck implements EncodingCheck {
       scan.skipValue();
     }
     scan.exitMember();
-  }
-
-  private static @Nullable String findMemberText(EncodingScan scan, int objectStart, String name) {
-    JsonInput input = scan.input;
-    input.setPosition(objectStart);
-    for (boolean hasMember = input.seekFirstItem('{', '}');
-        hasMember;
-        hasMember = input.seekNextItem('}')) {
-      if (input.readKey().equals(name)) {
-        return scan.readText();
-      }
-      scan.skipValue();
-    }
-    return null;
   }
 }

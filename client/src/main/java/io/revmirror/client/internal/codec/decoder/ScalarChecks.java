@@ -6,8 +6,14 @@ import java.math.BigInteger;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -26,13 +32,21 @@ final class ScalarChecks {
   private static final Pattern ORDINAL = Pattern.compile("\\s*[+-]?\\d+\\s*");
   private static final Pattern UUID_DIGITS = Pattern.compile("\\p{XDigit}{32}");
   private static final Set<Class<?>> INTEGER_CLASSES =
-      Set.of(Short.class, Integer.class, Long.class, BigInteger.class);
+      Set.of(
+          Short.class,
+          Integer.class,
+          Long.class,
+          BigInteger.class,
+          AtomicInteger.class,
+          AtomicLong.class,
+          OptionalInt.class,
+          OptionalLong.class);
 
   private ScalarChecks() {}
 
   /** Returns the check of a scalar other than a UUID or an enum. */
   static EncodingCheck createCoercionCheck(Class<?> boxedClass) {
-    if (boxedClass == Boolean.class) {
+    if (boxedClass == Boolean.class || boxedClass == AtomicBoolean.class) {
       return ScalarChecks::checkBoolean;
     }
     if (boxedClass == Byte.class) {
@@ -41,21 +55,29 @@ final class ScalarChecks {
     if (INTEGER_CLASSES.contains(boxedClass)) {
       return ScalarChecks::checkInteger;
     }
-    return Number.class.isAssignableFrom(boxedClass)
+    return Number.class.isAssignableFrom(boxedClass) || boxedClass == OptionalDouble.class
         ? ScalarChecks::checkDecimal
         : EncodingCheck.NONE;
   }
 
   /** A UUID also appears in keys, so another encoding fails even without an index. */
-  static EncodingCheck createUuidCheck(TextWriter writer) throws IOException {
+  static EncodingCheck createUuidCheck(TextWriter writer, boolean isCustom, MapperInspector mapper)
+      throws IOException {
     boolean isStandard =
         writer.writeText(ValueReaders.SAMPLE_UUID).equals(ValueReaders.SAMPLE_UUID.toString());
     return scan -> {
       if (isStandard && scan.input.trySkipStandardUuid()) {
         return;
       }
+      int start = scan.input.getPosition();
       String text = scan.readText();
-      if (!matchesWriter(text, writer, /* isOwnFormatPossible= */ !isStandard)) {
+      UUID uuid = parseUuid(text);
+      boolean isOwnFormat = uuid == null && !isStandard && isCustom;
+      if (uuid == null
+          && tryRead(mapper, UUID.class, scan.input.copyText(start)) instanceof UUID decoded) {
+        uuid = decoded;
+      }
+      if (!isOwnFormat && (uuid == null || !text.equals(writer.writeText(uuid)))) {
         scan.reject("is '" + text + "', but a query needs the UUID as the mapper writes it");
       }
     };
@@ -101,14 +123,11 @@ final class ScalarChecks {
   }
 
   /** An unknown type id may select the default subtype, but a similar one must not. */
-  static EncodingCheck createTypeIdCheck(Set<String> typeIds) {
-    return scan -> {
-      String text = scan.readText();
-      String similar = typeIds.contains(text) ? null : SimilarNames.findResembling(text, typeIds);
-      if (similar != null) {
-        scan.reject("is '%s', expected type id '%s'".formatted(text, similar));
-      }
-    };
+  static void checkTypeId(EncodingScan scan, String text, Set<String> typeIds) throws IOException {
+    String similar = typeIds.contains(text) ? null : SimilarNames.findResembling(text, typeIds);
+    if (similar != null) {
+      scan.reject("is '%s', expected type id '%s'".formatted(text, similar));
+    }
   }
 
   private static void checkBoolean(EncodingScan scan) throws IOException {
@@ -158,8 +177,8 @@ final class ScalarChecks {
   }
 
   /** Jackson reads these strings as null, zero or false. */
-  private static boolean isNullText(String text) {
-    return text.trim().isEmpty() || text.trim().equals("null");
+  static boolean isNullText(String text) {
+    return text.isBlank() || text.trim().isEmpty() || text.trim().equals("null");
   }
 
   private static boolean isWholeNumber(String text) {
@@ -170,15 +189,13 @@ final class ScalarChecks {
     }
   }
 
-  private static boolean matchesWriter(String text, TextWriter writer, boolean isOwnFormatPossible)
-      throws IOException {
+  private static @Nullable UUID parseUuid(String text) {
     String digits = text.replace("-", "");
     if (!UUID_DIGITS.matcher(digits).matches()) {
-      return isOwnFormatPossible;
+      return null;
     }
     BigInteger bits = new BigInteger(digits, 16);
-    return text.equals(
-        writer.writeText(new UUID(bits.shiftRight(Long.SIZE).longValue(), bits.longValue())));
+    return new UUID(bits.shiftRight(Long.SIZE).longValue(), bits.longValue());
   }
 
   /** Returns {@code type} itself if only an annotation of the member lets the mapper read it. */

@@ -16,6 +16,14 @@ public sealed interface TypeDescription {
         || StandardBindings.isJacksonClass(type);
   }
 
+  /** Returns false for the application's own serializer, and for one that runs its converter. */
+  static boolean isStandardSerializer(Object serializer) {
+    Class<?> type = serializer.getClass();
+    return StandardBindings.isJacksonClass(type)
+        && !List.of("StdDelegatingSerializer", "StdConvertingSerializer")
+            .contains(type.getSimpleName());
+  }
+
   static boolean ignoresCase(JsonFormat.@Nullable Value format) {
     return format != null
         && Boolean.TRUE.equals(
@@ -30,14 +38,26 @@ public sealed interface TypeDescription {
 
   record MapType(Type keyType, Type valueType) implements TypeDescription {}
 
-  /** A class with properties. {@code subtypes} are by type id. */
+  /**
+   * A class with properties.
+   *
+   * @param subtypes by type id
+   * @param anySetterType the type of the members that the class does not name, if it reads them
+   */
   record BeanType(
       Class<?> rawClass,
       List<Member> members,
       boolean ignoresCase,
       JsonTypeInfo.@Nullable Value typeInfo,
-      Map<String, Class<?>> subtypes)
+      Map<String, Class<?>> subtypes,
+      @Nullable Type anySetterType,
+      boolean isArrayShaped)
       implements TypeDescription {
+    /** Describes a class such as {@code Object}, for which only a member can list subtypes. */
+    public static BeanType ofEmpty(Class<?> rawClass) {
+      return new BeanType(rawClass, List.of(), false, null, Map.of(), null, false);
+    }
+
     /** Returns the type information of a value of {@code parent}, or null if it has no type id. */
     public JsonTypeInfo.@Nullable Value findTypeInfo(@Nullable Member parent) {
       JsonTypeInfo.Value info =

@@ -29,6 +29,7 @@ import io.revmirror.client.internal.codec.JacksonVersion;
 import io.revmirror.client.internal.codec.JsonBinding;
 import io.revmirror.client.internal.codec.MemberAccess;
 import io.revmirror.client.internal.codec.decoder.MapperInspector;
+import io.revmirror.client.internal.codec.decoder.TypeDescription;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.reflect.Member;
@@ -155,8 +156,11 @@ public final class Jackson2Binding<T> implements JsonBinding<T> {
       String name,
       Object value)
       throws IOException {
-    for (var properties = provider.findValueSerializer(owner).properties();
-        properties.hasNext(); ) {
+    JsonSerializer<?> ownerSerializer = provider.findValueSerializer(owner);
+    if (!TypeDescription.isStandardSerializer(ownerSerializer)) {
+      throw new IOException(owner.getName() + " has a custom serializer");
+    }
+    for (var properties = ownerSerializer.properties(); properties.hasNext(); ) {
       if (properties.next() instanceof BeanPropertyWriter property
           && property.getName().equals(name)) {
         JsonSerializer<?> serializer =
@@ -179,13 +183,17 @@ public final class Jackson2Binding<T> implements JsonBinding<T> {
         if (serializer == null
             || serializer instanceof UnknownSerializer
             || !type.isTypeOrSuperTypeOf(argument.getClass())) {
+          if (serializer != null && !TypeDescription.isStandardSerializer(serializer)) {
+            throw new IOException(
+                "member %s of %s has a custom serializer".formatted(name, owner.getName()));
+          }
           serializer = provider.findPrimaryPropertySerializer(value.getClass(), property);
         }
         ((JsonSerializer<Object>) serializer).serialize(argument, generator, provider);
         return;
       }
     }
-    throw new IOException(owner.getName() + " has a custom serializer");
+    provider.defaultSerializeValue(value, generator);
   }
 
   @Override
@@ -226,7 +234,6 @@ public final class Jackson2Binding<T> implements JsonBinding<T> {
         property.getName(),
         aliases,
         valueType.getRawClass(),
-        valueType,
         classes,
         unwrapper == null ? null : unwrapper::reverse,
         !property.hasField() && !property.hasSetter() && !property.hasConstructorParameter(),

@@ -7,6 +7,8 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.cfg.EnumFeature;
@@ -25,6 +27,7 @@ import java.lang.reflect.Type;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the configuration of a Jackson 2 mapper. */
 record Jackson2Inspector(ObjectMapper mapper, DeserializationConfig config)
@@ -74,6 +77,16 @@ record Jackson2Inspector(ObjectMapper mapper, DeserializationConfig config)
                 config.getDefaultTyper(null),
                 config.getDefaultMergeable())
             .anyMatch(Objects::nonNull);
+  }
+
+  @Override
+  public boolean hasDefaultTyping() {
+    return config.getDefaultTyper(null) != null;
+  }
+
+  @Override
+  public boolean hasRootName() {
+    return config.useRootWrapping();
   }
 
   @Override
@@ -129,6 +142,40 @@ record Jackson2Inspector(ObjectMapper mapper, DeserializationConfig config)
   @Override
   public Object readValue(Type type, String json) throws IOException {
     return mapper.readValue(json, mapper.constructType(type));
+  }
+
+  @Override
+  public @Nullable Object readRowPart(Type type, String json) throws IOException {
+    return mapper
+        .readerFor(mapper.constructType(type))
+        .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+        .withoutRootName()
+        .readValue(json);
+  }
+
+  @Override
+  public Type findDecodedType(Type type) throws IOException {
+    Class<?> decodedClass = ((JsonDeserializer<?>) findDeserializer(type)).handledType();
+    return decodedClass != null && mapper.constructType(type).isTypeOrSuperTypeOf(decodedClass)
+        ? specializeType(type, decodedClass)
+        : type;
+  }
+
+  @Override
+  public Type specializeType(Type type, Class<?> subclass) {
+    JavaType base = mapper.constructType(type);
+    return base.isTypeOrSuperTypeOf(subclass)
+        ? config.getTypeFactory().constructSpecializedType(base, subclass, true)
+        : subclass;
+  }
+
+  @Override
+  public @Nullable Class<?> findClass(String typeId) {
+    try {
+      return config.getTypeFactory().constructFromCanonical(typeId).getRawClass();
+    } catch (IllegalArgumentException _) {
+      return null;
+    }
   }
 
   @Override

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.PropertyName;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.jsontype.NamedType;
 import com.fasterxml.jackson.databind.util.NameTransformer;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Describes how a Jackson 2 mapper reads types. */
 record Jackson2Types(DeserializationConfig config) {
@@ -29,6 +31,13 @@ record Jackson2Types(DeserializationConfig config) {
       return type.isMapLikeType()
           ? new TypeDescription.MapType(type.getKeyType(), type.getContentType())
           : new TypeDescription.WrapperType(type.getContentType(), !type.isReferenceType());
+    }
+    if (rawClass == Iterable.class) {
+      return new TypeDescription.WrapperType(type.containedTypeOrUnknown(0), /* isArray= */ true);
+    }
+    if (rawClass == Map.Entry.class) {
+      return new TypeDescription.MapType(
+          type.containedTypeOrUnknown(0), type.containedTypeOrUnknown(1));
     }
     if (TypeDescription.isScalar(rawClass)) {
       return new TypeDescription.ScalarType(rawClass);
@@ -52,7 +61,17 @@ record Jackson2Types(DeserializationConfig config) {
         toSubtypes(
             config
                 .getSubtypeResolver()
-                .collectAndResolveSubtypesByTypeId(config, bean.getClassInfo())));
+                .collectAndResolveSubtypesByTypeId(config, bean.getClassInfo())),
+        findAnySetterType(bean.findAnySetterAccessor()),
+        format != null && format.getShape() == JsonFormat.Shape.ARRAY);
+  }
+
+  private static @Nullable JavaType findAnySetterType(@Nullable AnnotatedMember anySetter) {
+    return switch (anySetter) {
+      case null -> null;
+      case AnnotatedMethod method -> method.getParameterType(1);
+      default -> anySetter.getType().getContentType();
+    };
   }
 
   private static Map<String, Class<?>> toSubtypes(Collection<NamedType> namedTypes) {
@@ -82,8 +101,24 @@ record Jackson2Types(DeserializationConfig config) {
                 annotations.findDeserializationConverter(member))
             .anyMatch(Objects::nonNull),
         annotations.findPolymorphicTypeInfo(config, member),
-        toSubtypes(Objects.requireNonNullElse(annotations.findSubtypes(member), List.of())),
+        findSubtypes(member, property.getPrimaryType()),
         unwrapper == null ? null : unwrapper::transform);
+  }
+
+  /** Includes the subtypes that are registered with the mapper, and resolves their names. */
+  private Map<String, Class<?>> findSubtypes(AnnotatedMember member, JavaType type) {
+    AnnotationIntrospector annotations = config.getAnnotationIntrospector();
+    if (annotations.findPolymorphicTypeInfo(config, member) == null) {
+      return toSubtypes(Objects.requireNonNullElse(annotations.findSubtypes(member), List.of()));
+    }
+    JavaType baseType = Objects.requireNonNullElse(type.getContentType(), type);
+    Map<String, Class<?>> subtypes =
+        toSubtypes(
+            config
+                .getSubtypeResolver()
+                .collectAndResolveSubtypesByTypeId(config, member, baseType));
+    subtypes.values().remove(Object.class);
+    return subtypes;
   }
 
   /** Applies {@code @JsonDeserialize(as = ...)}. The mapper reports an invalid one. */

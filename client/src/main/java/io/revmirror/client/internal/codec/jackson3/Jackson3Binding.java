@@ -7,6 +7,7 @@ import io.revmirror.client.internal.codec.JacksonVersion;
 import io.revmirror.client.internal.codec.JsonBinding;
 import io.revmirror.client.internal.codec.MemberAccess;
 import io.revmirror.client.internal.codec.decoder.MapperInspector;
+import io.revmirror.client.internal.codec.decoder.TypeDescription;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.reflect.Member;
@@ -165,7 +166,11 @@ public final class Jackson3Binding<T> implements JsonBinding<T> {
       Class<?> owner,
       String name,
       Object value) {
-    for (var properties = context.findValueSerializer(owner).properties(); properties.hasNext(); ) {
+    ValueSerializer<?> ownerSerializer = context.findValueSerializer(owner);
+    if (!TypeDescription.isStandardSerializer(ownerSerializer)) {
+      throw DatabindException.from(context, owner.getName() + " has a custom serializer");
+    }
+    for (var properties = ownerSerializer.properties(); properties.hasNext(); ) {
       if (properties.next() instanceof BeanPropertyWriter property
           && property.getName().equals(name)) {
         ValueSerializer<?> serializer =
@@ -188,13 +193,18 @@ public final class Jackson3Binding<T> implements JsonBinding<T> {
         if (serializer == null
             || serializer instanceof UnknownSerializer
             || !type.isTypeOrSuperTypeOf(argument.getClass())) {
+          if (serializer != null && !TypeDescription.isStandardSerializer(serializer)) {
+            throw DatabindException.from(
+                context,
+                "member %s of %s has a custom serializer".formatted(name, owner.getName()));
+          }
           serializer = context.findPrimaryPropertySerializer(value.getClass(), property);
         }
         ((ValueSerializer<Object>) serializer).serialize(argument, generator, context);
         return;
       }
     }
-    throw DatabindException.from(context, owner.getName() + " has a custom serializer");
+    context.writeValue(generator, value);
   }
 
   @Override
@@ -241,7 +251,6 @@ public final class Jackson3Binding<T> implements JsonBinding<T> {
         property.getName(),
         aliases,
         valueType.getRawClass(),
-        valueType,
         classes,
         unwrapper == null ? null : unwrapper::reverse,
         !property.hasField() && !property.hasSetter() && !property.hasConstructorParameter(),

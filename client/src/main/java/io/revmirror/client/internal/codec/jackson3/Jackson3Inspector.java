@@ -8,6 +8,7 @@ import java.lang.reflect.Type;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.TokenStreamFactory;
@@ -15,8 +16,10 @@ import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.databind.DeserializationConfig;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JavaType;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.ObjectMapper;
+import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.cfg.DateTimeFeature;
 import tools.jackson.databind.cfg.EnumFeature;
 import tools.jackson.databind.cfg.JsonNodeFeature;
@@ -92,6 +95,16 @@ record Jackson3Inspector(ObjectMapper mapper, DeserializationConfig config)
   }
 
   @Override
+  public boolean hasDefaultTyping() {
+    return config.getDefaultTyper(null) != null;
+  }
+
+  @Override
+  public boolean hasRootName() {
+    return config.useRootWrapping();
+  }
+
+  @Override
   public ParserLimits getParserLimits() {
     StreamReadConstraints limits = mapper.tokenStreamFactory().streamReadConstraints();
     return new ParserLimits(
@@ -146,6 +159,40 @@ record Jackson3Inspector(ObjectMapper mapper, DeserializationConfig config)
   @Override
   public Object readValue(Type type, String json) {
     return mapper.readValue(json, mapper.constructType(type));
+  }
+
+  @Override
+  public @Nullable Object readRowPart(Type type, String json) {
+    return mapper
+        .readerFor(mapper.constructType(type))
+        .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+        .withoutRootName()
+        .readValue(json);
+  }
+
+  @Override
+  public Type findDecodedType(Type type) {
+    Class<?> decodedClass = ((ValueDeserializer<?>) findDeserializer(type)).handledType();
+    return decodedClass != null && mapper.constructType(type).isTypeOrSuperTypeOf(decodedClass)
+        ? specializeType(type, decodedClass)
+        : type;
+  }
+
+  @Override
+  public Type specializeType(Type type, Class<?> subclass) {
+    JavaType base = mapper.constructType(type);
+    return base.isTypeOrSuperTypeOf(subclass)
+        ? config.getTypeFactory().constructSpecializedType(base, subclass, true)
+        : subclass;
+  }
+
+  @Override
+  public @Nullable Class<?> findClass(String typeId) {
+    try {
+      return config.getTypeFactory().constructFromCanonical(typeId).getRawClass();
+    } catch (IllegalArgumentException _) {
+      return null;
+    }
   }
 
   @Override
