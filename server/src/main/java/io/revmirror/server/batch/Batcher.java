@@ -147,6 +147,7 @@ public final class Batcher {
         BatchWaiter.of(
             () -> spacing.recordLatency(environment.nanoTime() - proposalNanos), _ -> {}));
     state.recordProposal(batch, open.changesCatalog());
+    pending.recordProposal(batch.getBytes().length);
     inFlight.add(open);
     open = new PendingBatch(batch.getRevision(), batch.getHistoryHash(), openBatchWriter);
     proposer.accept(batch);

@@ -160,6 +160,11 @@ public final class PendingState {
     return writeRestriction.checkCommit(commit, headroomUsage, freeSpace);
   }
 
+  /** Counts a batch of {@code batchBytes} against the free space of the log. */
+  public void recordProposal(int batchBytes) {
+    freeSpace.recordProposal(batchBytes);
+  }
+
   public IndexCatalog getCatalog() {
     return catalog;
   }

@@ -45,6 +45,7 @@ final class TestLeader implements History, AutoCloseable {
   private Duration evaluationTime = Duration.ZERO;
   private int evaluationCount;
   private int largestProposalBytes;
+  private long proposedBytes;
   private long mirrorRevision;
   private boolean isPublicationPaused;
 
@@ -84,6 +85,10 @@ final class TestLeader implements History, AutoCloseable {
 
   int getLargestProposalBytes() {
     return largestProposalBytes;
+  }
+
+  long getProposedBytes() {
+    return proposedBytes;
   }
 
   EngineView getView() {
@@ -256,6 +261,7 @@ final class TestLeader implements History, AutoCloseable {
 
   private void proposeBatch(ChangeBatch batch) {
     largestProposalBytes = Math.max(largestProposalBytes, batch.getBytes().length);
+    proposedBytes += batch.getBytes().length;
     proposed.add(batch);
   }
 

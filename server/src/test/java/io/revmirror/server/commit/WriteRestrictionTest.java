@@ -2,6 +2,7 @@ package io.revmirror.server.commit;
 
 import static io.revmirror.protocol.ErrorCode.QUOTA_EXCEEDED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.INTEGER;
 
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.model.IndexField;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -198,15 +200,14 @@ class WriteRestrictionTest {
     for (int jobCount = 0; jobCount < 2; jobCount++) {
       setFreeDiskBytes(6 << 20);
       // Each row logs about 1,000 bytes, and each smaller size of commit gets further.
-      long loggedBytes = 0;
+      long initialBytes = leader.getProposedBytes();
       List<Integer> commitCounts = new ArrayList<>();
       for (int rowCount : new int[] {100, 50, 1}) {
         int commitCount = deleteUntilRefused(prefix, rowCount, 6 << 20);
         commitCounts.add(commitCount);
-        loggedBytes += 1000L * rowCount * commitCount;
       }
-      assertThat(commitCounts).containsExactly(49, 7, 206);
-      assertThat(loggedBytes).isLessThan((6L << 20) - (256 << 10));
+      assertThat(commitCounts).startsWith(49, 7).last(INTEGER).isBetween(300, 302);
+      assertThat(leader.getProposedBytes() - initialBytes).isLessThan((6L << 20) - (256 << 10));
       beginInsert("revoked/" + jobCount).expectCommit();
       beginDeletion("grants/ann/", 20).expectCommit();
       setDiskHeadroom(1, false);
@@ -219,6 +220,18 @@ class WriteRestrictionTest {
     for (long freeBytes = 12 << 20; freeBytes > 4 << 20; freeBytes -= 96_000) {
       setFreeDiskBytes(freeBytes);
       beginDeletion(prefix, 100).expectCommit();
+    }
+  }
+
+  @Test
+  void commitsThatShareALogEntryAreChargedItsSize() {
+    setFreeDiskBytes(1 << 20);
+
+    for (int roundCount = 0; roundCount < 50; roundCount++) {
+      var replies = Stream.generate(() -> beginDeletion("job/", 1).submit()).limit(100).toList();
+      leader.commitAll();
+
+      assertThat(replies).allMatch(reply -> reply.resultNow() instanceof Committed);
     }
   }
 
