@@ -45,6 +45,11 @@ public final class EncodedChanges {
     return changes;
   }
 
+  /** Returns the encoded size, without the revisions that are filled in later. */
+  public int getSizeBytes() {
+    return endOffset;
+  }
+
   /** Loads the first bytes into the cache, and returns a meaningless sum. */
   public int prefetchBytes() {
     int sum = 0;

@@ -92,6 +92,7 @@ final class StatusReporter {
             ? driver.getQuotaMonitor().getRestriction().cause()
             : "";
     addResourceWarnings(quota, refusalCause, details);
+    details.addAll(driver.getLeadership().describeStalledJobs());
     Optional<CertificateStatus> certificate =
         driver.getContext().environment().getCertificateStatus();
     certificate

@@ -45,6 +45,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +57,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CommitPipeline {
 
-  private static final long ADMIN_CLIENT_ID = Long.MIN_VALUE + 1;
+  // The scheduler's clients for the leader's own work, besides that of index builds.
+  private static final long MARK_CLIENT_ID = Long.MIN_VALUE + 1;
+  static final long EXPIRY_CLIENT_ID = Long.MIN_VALUE + 2;
+  static final long EXPIRY_RETRY_CLIENT_ID = Long.MIN_VALUE + 3;
+  private static final long SCHEMA_CLIENT_ID = Long.MIN_VALUE + 4;
+  private static final long COMPACTION_CLIENT_ID = Long.MIN_VALUE + 5;
 
   private final ReplicatedState state;
   private final CommitConfig config;
@@ -73,6 +79,7 @@ public final class CommitPipeline {
   private final Pacer pacer;
   private final IndexBackfill backfill;
   private final SchemaChecker schemaChecker;
+  private final SchemaProgressWriter schemaProgress;
   private final LeaseManager leases;
   private final RowExpirer expirer;
   private final OperationScheduler scheduler;
@@ -115,6 +122,11 @@ public final class CommitPipeline {
             scheduler,
             leases,
             config.maxCommitBytes(),
+            environment::nanoTime);
+    this.schemaProgress =
+        new SchemaProgressWriter(
+            procedure -> submitProcedure(SCHEMA_CLIENT_ID, 0, procedure),
+            coreLoop,
             environment::nanoTime);
     this.schemaChecker =
         new SchemaChecker(
@@ -199,6 +211,7 @@ public final class CommitPipeline {
     ProcedureCall<T> call =
         new ProcedureCall<>(
             clientId,
+            /* isBackground= */ clientId == EXPIRY_CLIENT_ID || clientId == SCHEMA_CLIENT_ID,
             requestBytes,
             submitNanos,
             procedure,
@@ -206,7 +219,8 @@ public final class CommitPipeline {
             batcher,
             config.maxCommitBytes());
     Failure diskFull = pending.getWriteRestriction().checkLogSpace();
-    if (diskFull != null && clientId != ADMIN_CLIENT_ID) {
+    // Only a mark may use the last space, because the checkpoint that it starts frees the log.
+    if (diskFull != null && clientId != MARK_CLIENT_ID) {
       call.refuse(diskFull);
     } else {
       scheduler.enqueue(clientId, call);
@@ -230,7 +244,7 @@ public final class CommitPipeline {
           batcher.raiseMark(mark);
           return draft.getRevision();
         };
-    return submitProcedure(ADMIN_CLIENT_ID, 0, procedure).thenApply(ProcedureResult::value);
+    return submitProcedure(MARK_CLIENT_ID, 0, procedure).thenApply(ProcedureResult::value);
   }
 
   /**
@@ -240,12 +254,7 @@ public final class CommitPipeline {
    * @param change may run several times, and throws a {@link CommitException} to refuse
    */
   public CompletableFuture<Long> proposePrefixEntry(Function<IndexCatalog, PrefixEntry> change) {
-    Procedure<Boolean> procedure =
-        draft -> {
-          draft.putPrefixEntry(change.apply(draft.getCatalog()));
-          return true;
-        };
-    return submitProcedure(ADMIN_CLIENT_ID, 0, procedure).thenApply(ProcedureResult::revision);
+    return schemaProgress.proposeEntry(change);
   }
 
   /** Raises {@link ReplicatedState#getCompactRevision}. The future gives the current revision. */
@@ -264,7 +273,7 @@ public final class CommitPipeline {
             return true;
           }
         };
-    return submitProcedure(ADMIN_CLIENT_ID, 0, procedure).thenApply(ProcedureResult::value);
+    return submitProcedure(COMPACTION_CLIENT_ID, 0, procedure).thenApply(ProcedureResult::value);
   }
 
   /** Sends the replies that waited for {@code batch}. Call it right after the state applied it. */
@@ -299,6 +308,13 @@ public final class CommitPipeline {
     if (!scheduler.isClosed()) {
       expirer.startSweeps(clock);
     }
+  }
+
+  /** Returns a message for each background job that cannot proceed. */
+  public List<String> describeStalledJobs() {
+    return Stream.<BackgroundJob>of(expirer, leases, backfill, schemaProgress)
+        .flatMap(job -> job.describeStall().stream())
+        .toList();
   }
 
   /** Returns the rows and index entries with the most recent conflicts, hottest first. */

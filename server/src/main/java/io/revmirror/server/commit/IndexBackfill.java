@@ -2,6 +2,7 @@ package io.revmirror.server.commit;
 
 import io.revmirror.engine.batch.CommitAuthor;
 import io.revmirror.engine.model.IndexDefinition;
+import io.revmirror.engine.model.IndexState;
 import io.revmirror.engine.model.IndexUpgrade;
 import io.revmirror.protocol.Failure;
 import io.revmirror.server.decision.Decision;
@@ -9,19 +10,27 @@ import io.revmirror.server.decision.WriteOperation;
 import io.revmirror.server.scheduler.OperationScheduler;
 import io.revmirror.server.validation.BackfillStep;
 import io.revmirror.server.validation.ChangeSet;
+import io.revmirror.server.validation.CommitException;
 import io.revmirror.server.validation.PendingState;
 import io.revmirror.server.validation.ValidationResult;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Drives the builds and upgrades of indexes, as a sequence of expensive operations. */
-final class IndexBackfill implements WriteOperation {
+final class IndexBackfill implements WriteOperation, BackgroundJob {
   // A step computes for about 1 ms. On saturated processors its hand-offs to and from the worker
   // take far longer, whatever its size, so the next step is larger. See journal/audit.md.
   private static final long NANOS_PER_STEP_SCALE = TimeUnit.MILLISECONDS.toNanos(10);
   private static final int MAX_STEP_SCALE = 4;
+
+  /** A step of this scale has one row. */
+  private static final double MIN_STEP_SCALE = 1.0 / 512;
+
+  private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final PendingState pending;
   private final OperationScheduler scheduler;
@@ -29,7 +38,10 @@ final class IndexBackfill implements WriteOperation {
   private final LongSupplier nanoClock;
   private boolean isQueued;
   private long stepStartNanos;
-  private int stepScale = 1;
+  private double stepScale = 1;
+
+  /** Why even a step of one row was rejected, or null if the last one was not. */
+  private @Nullable CommitException rejection;
 
   IndexBackfill(
       PendingState pending,
@@ -47,7 +59,9 @@ final class IndexBackfill implements WriteOperation {
    * repairs a ready index, does not.
    */
   void scheduleStep() {
-    if (!isQueued && pending.findIndexToBackfill() != null) {
+    if (!isQueued
+        && pending.findIndexToBackfill() != null
+        && (rejection == null || nanoClock.getAsLong() - stepStartNanos >= RETRY_DELAY_NANOS)) {
       isQueued = true;
       scheduler.enqueue(getClientId(), this);
     }
@@ -68,10 +82,17 @@ final class IndexBackfill implements WriteOperation {
     return CommitAuthor.STORE;
   }
 
-  /** {@link PendingState#findIndexToBackfill} has applied the quotas. */
   @Override
-  public boolean isLimitedByQuotas() {
-    return false;
+  public Optional<String> describeStall() {
+    if (rejection != null && pending.findIndexToBackfill() != null) {
+      return Optional.of("cannot build or repair an index: " + rejection.getMessage());
+    }
+    boolean isBuilding =
+        pending.getCatalog().definitions().stream()
+            .anyMatch(index -> index.state() == IndexState.BUILDING);
+    return isBuilding && !pending.getWriteRestriction().allowsGrowth()
+        ? Optional.of("cannot build an index while a quota refuses growth")
+        : Optional.empty();
   }
 
   @Override
@@ -98,7 +119,8 @@ final class IndexBackfill implements WriteOperation {
     switch (decision) {
       case Decision.Accepted _ -> finishStep();
       case Decision.Postponed _ -> {}
-      case Decision.Rejected(RuntimeException cause) -> throw cause;
+      case Decision.Rejected(RuntimeException cause) ->
+          shrinkStep(CommitException.fromEvaluation(cause));
       case Decision.Refused _, Decision.Answered _ ->
           throw new IllegalStateException("a backfill step cannot end with " + decision);
     }
@@ -106,7 +128,18 @@ final class IndexBackfill implements WriteOperation {
 
   private void finishStep() {
     long stepNanos = nanoClock.getAsLong() - stepStartNanos;
-    stepScale = Math.clamp(stepNanos / NANOS_PER_STEP_SCALE, 1, MAX_STEP_SCALE);
+    stepScale =
+        stepScale < 1
+            ? Math.min(1, stepScale * 9 / 8)
+            : Math.clamp(stepNanos / NANOS_PER_STEP_SCALE, 1, MAX_STEP_SCALE);
+    rejection = null;
+    isQueued = false;
+    scheduleStep();
+  }
+
+  private void shrinkStep(CommitException cause) {
+    rejection = stepScale == MIN_STEP_SCALE ? cause : null;
+    stepScale = Math.max(MIN_STEP_SCALE, stepScale / 2);
     isQueued = false;
     scheduleStep();
   }

@@ -19,8 +19,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +35,13 @@ import org.jspecify.annotations.Nullable;
  * has confirmed this leader after it, so any later leader starts later. An expiry checks its
  * deadline in the step that accepts it, so an earlier renewal always wins.
  */
-public final class LeaseManager {
+public final class LeaseManager implements BackgroundJob {
   private static final int MAX_RUNNING_EXPIRY_COUNT = 256;
+  private static final long MIN_RETRY_DELAY_MILLIS = 250;
+  private static final long MAX_RETRY_DELAY_MILLIS = 5000;
+
+  /** The delay after a failed expiry, as a multiple of its duration. */
+  private static final int RETRY_DELAY_FACTOR = 9;
 
   /** {@link CommitPipeline#submitProcedure}. */
   @FunctionalInterface
@@ -54,8 +61,12 @@ public final class LeaseManager {
   /** {@code revision} has the grant of {@code lease}. */
   public record LeaseStatus(@Nullable Lease lease, long remainingSeconds, long revision) {}
 
-  /** {@code deadlineMillis} counts from the start of this leader. */
-  private record Timer(Lease lease, long deadlineMillis) {}
+  /**
+   * Its times count from the start of this leader.
+   *
+   * @param expiryMillis when the expiry starts: at the deadline, or later after it has failed
+   */
+  private record Timer(Lease lease, long deadlineMillis, long expiryMillis) {}
 
   private final ReplicatedState state;
   private final PendingLeases pending;
@@ -69,8 +80,11 @@ public final class LeaseManager {
   /** The timers whose expiry is not running. */
   private final NavigableSet<Timer> waitingTimers =
       new TreeSet<>(
-          Comparator.comparingLong(Timer::deadlineMillis)
+          Comparator.comparingLong(Timer::expiryMillis)
               .thenComparingLong(timer -> timer.lease().id()));
+
+  /** Why the last expiry failed, for each lease that is still due. */
+  private final Map<Long, String> failuresByLeaseId = new HashMap<>();
 
   private int runningExpiryCount;
 
@@ -138,6 +152,13 @@ public final class LeaseManager {
         lease, MILLISECONDS.toSeconds(remainingMillis), state.getAppliedRevision());
   }
 
+  @Override
+  public Optional<String> describeStall() {
+    return failuresByLeaseId.values().stream()
+        .findFirst()
+        .map(cause -> "cannot end %d due leases: %s".formatted(failuresByLeaseId.size(), cause));
+  }
+
   /** Starts to end the leases that are due, as the client {@code clientId} of the scheduler. */
   void startExpiries(long clientId) {
     List<Timer> dueTimers = new ArrayList<>();
@@ -152,6 +173,7 @@ public final class LeaseManager {
 
   private void runExpiry(long clientId, Timer timer) {
     long leaseId = timer.lease().id();
+    long startMillis = getElapsedMillis();
     Runnable renewalCheck =
         () -> {
           if (!timer.equals(timersByLeaseId.get(leaseId))) {
@@ -168,10 +190,29 @@ public final class LeaseManager {
                   runningExpiryCount--;
                   if (error == null) {
                     startExpiries(clientId);
-                  } else if (timer.equals(timersByLeaseId.get(leaseId))) {
-                    waitingTimers.add(timer); // The next poll tries again.
+                  } else {
+                    scheduleRetry(timer.lease(), startMillis, error);
                   }
                 });
+  }
+
+  /** Does nothing if the lease has been renewed or has ended since {@code startMillis}. */
+  private void scheduleRetry(Lease lease, long startMillis, Throwable error) {
+    Timer timer = timersByLeaseId.get(lease.id());
+    if (timer != null && timer.deadlineMillis() <= startMillis) {
+      long nowMillis = getElapsedMillis();
+      long delayMillis =
+          Math.clamp(
+              RETRY_DELAY_FACTOR * (nowMillis - startMillis),
+              MIN_RETRY_DELAY_MILLIS,
+              MAX_RETRY_DELAY_MILLIS);
+      replaceTimer(new Timer(timer.lease(), timer.deadlineMillis(), nowMillis + delayMillis));
+      Throwable cause =
+          error instanceof CompletionException && error.getCause() != null
+              ? error.getCause()
+              : error;
+      failuresByLeaseId.put(lease.id(), String.valueOf(cause.getMessage()));
+    }
   }
 
   private CompletableFuture<Long> runRevocation(LeaseCaller caller, Lease lease) {
@@ -215,8 +256,12 @@ public final class LeaseManager {
     // The added millisecond makes up for the truncation of the elapsed time.
     long deadlineMillis =
         lease.isEnding() ? 0 : getElapsedMillis() + 1 + SECONDS.toMillis(lease.ttlSeconds());
-    Timer timer = new Timer(lease, deadlineMillis);
-    Timer previous = timersByLeaseId.put(lease.id(), timer);
+    replaceTimer(new Timer(lease, deadlineMillis, deadlineMillis));
+    failuresByLeaseId.remove(lease.id());
+  }
+
+  private void replaceTimer(Timer timer) {
+    Timer previous = timersByLeaseId.put(timer.lease().id(), timer);
     if (previous != null) {
       waitingTimers.remove(previous);
     }
@@ -227,12 +272,13 @@ public final class LeaseManager {
     Timer timer = timersByLeaseId.get(lease.id());
     if (timer != null && LeaseRevocation.isSameGrant(lease, timer.lease())) {
       timersByLeaseId.remove(lease.id());
+      failuresByLeaseId.remove(lease.id());
       waitingTimers.remove(timer);
     }
   }
 
   private boolean isDue(Timer timer) {
-    return timer.deadlineMillis() <= getElapsedMillis();
+    return timer.expiryMillis() <= getElapsedMillis();
   }
 
   private long getElapsedMillis() {

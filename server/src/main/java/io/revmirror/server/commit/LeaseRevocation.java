@@ -7,6 +7,7 @@ import io.revmirror.engine.model.Lease;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.server.validation.CommitException;
 import io.revmirror.server.validation.LeaseDraft;
+import io.revmirror.server.validation.WriteRestriction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -88,7 +89,7 @@ final class LeaseRevocation {
     }
   }
 
-  /** After a refusal, a worker may still be changing {@code keys}. */
+  /** A worker may still be changing {@code keys}, unless the error depends on them. */
   private void onStepFailed(Throwable error, List<byte[]> keys) {
     if (!dependsOnKeys(error) || keys.isEmpty() || skippedKeys.size() == RejectedRows.MAX_COUNT) {
       failRevocation(error);
@@ -103,8 +104,10 @@ final class LeaseRevocation {
   }
 
   private static boolean dependsOnKeys(Throwable error) {
-    return error instanceof CommitException rejection
-        && rejection.getCode() == ErrorCode.COMMIT_TOO_LARGE;
+    return !(error instanceof CommitException rejection)
+        || rejection.getCode() == ErrorCode.COMMIT_TOO_LARGE
+        || rejection.getCode() == ErrorCode.INTERNAL
+        || WriteRestriction.isLogSpaceRefusal(rejection);
   }
 
   private void failRevocation(Throwable cause) {

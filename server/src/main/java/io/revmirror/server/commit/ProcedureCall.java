@@ -14,13 +14,15 @@ import io.revmirror.server.validation.ChangeSet;
 import io.revmirror.server.validation.CommitDraft;
 import io.revmirror.server.validation.CommitException;
 import io.revmirror.server.validation.PendingState;
+import io.revmirror.server.validation.WriteRestriction;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One run of a {@link Procedure}. Its result or exception is held until its batch has committed.
+ * One run of a {@link Procedure}. Its result or exception is held until its batch has committed,
+ * unless the exception needs no confirmation: waiting would add an entry to a log that may be full.
  */
 final class ProcedureCall<T> implements WriteOperation, BatchWaiter {
   private final CompletableFuture<ProcedureResult<T>> future = new CompletableFuture<>();
@@ -29,6 +31,7 @@ final class ProcedureCall<T> implements WriteOperation, BatchWaiter {
   private final Batcher batcher;
   private final int maxCommitBytes;
   private final long clientId;
+  private final boolean isBackground;
   private final int requestBytes;
   private final long submitNanos;
   private @Nullable T value;
@@ -39,6 +42,7 @@ final class ProcedureCall<T> implements WriteOperation, BatchWaiter {
 
   ProcedureCall(
       long clientId,
+      boolean isBackground,
       int requestBytes,
       long submitNanos,
       Procedure<T> procedure,
@@ -47,6 +51,7 @@ final class ProcedureCall<T> implements WriteOperation, BatchWaiter {
       int maxCommitBytes) {
     this.submitNanos = submitNanos;
     this.clientId = clientId;
+    this.isBackground = isBackground;
     this.requestBytes = requestBytes;
     this.procedure = procedure;
     this.pending = pending;
@@ -108,8 +113,8 @@ final class ProcedureCall<T> implements WriteOperation, BatchWaiter {
   public void onDecided(Decision decision) {
     switch (decision) {
       case Decision.Accepted(ChangeSet changes) -> completeAfterCommit(changes);
-      case Decision.Rejected(RuntimeException cause) -> failAfterCommit(cause);
-      case Decision.Refused(RuntimeException cause) -> failAfterCommit(cause);
+      case Decision.Rejected(RuntimeException cause) -> failCall(cause);
+      case Decision.Refused(RuntimeException cause) -> failCall(cause);
       case Decision.Postponed _ -> {}
       case Decision.Answered _ -> throw new IllegalStateException("a procedure has no own reply");
     }
@@ -143,9 +148,13 @@ final class ProcedureCall<T> implements WriteOperation, BatchWaiter {
     batcher.awaitOpenBatch(this);
   }
 
-  private void failAfterCommit(RuntimeException cause) {
-    completion = () -> future.completeExceptionally(cause);
-    batcher.awaitOpenBatch(this);
+  private void failCall(RuntimeException cause) {
+    if (isBackground || WriteRestriction.isLogSpaceRefusal(cause)) {
+      future.completeExceptionally(CommitException.fromEvaluation(cause));
+    } else {
+      completion = () -> future.completeExceptionally(cause);
+      batcher.awaitOpenBatch(this);
+    }
   }
 
   private ChangeSet evaluateProcedure(PendingState state) {

@@ -24,6 +24,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -38,9 +39,7 @@ import org.jspecify.annotations.Nullable;
  * and paced like a client's commits. The indexes are the only state, so a new leader just sweeps.
  * See journal/expiry.md.
  */
-final class RowExpirer {
-  private static final long CLIENT_ID = Long.MIN_VALUE + 2;
-  private static final long RETRY_CLIENT_ID = Long.MIN_VALUE + 3;
+final class RowExpirer implements BackgroundJob {
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
   private static final int MAX_STEP_ROW_COUNT = 512;
 
@@ -78,11 +77,11 @@ final class RowExpirer {
   /** Starts a sweep for each index that has rows that are due at the time of {@code clock}. */
   void startSweeps(Supplier<OptionalLong> clock) {
     long nowNanos = nanoClock.getAsLong();
-    if (nowNanos - nextPollNanos < 0 || pending.getWriteRestriction().checkLogSpace() != null) {
+    if (nowNanos - nextPollNanos < 0) {
       return;
     }
     nextPollNanos = nowNanos + POLL_INTERVAL_NANOS;
-    leases.startExpiries(CLIENT_ID);
+    leases.startExpiries(CommitPipeline.EXPIRY_CLIENT_ID);
     IndexCatalog catalog = pending.getCatalog();
     indexesById.keySet().removeIf(indexId -> catalog.findById(indexId) == null);
     for (IndexDefinition definition : catalog.definitions()) {
@@ -94,11 +93,20 @@ final class RowExpirer {
     }
   }
 
+  @Override
+  public Optional<String> describeStall() {
+    return indexesById.values().stream()
+        .filter(index -> !index.rejectedRows.isEmpty())
+        .findFirst()
+        .map(index -> "cannot delete due rows of an expiring index: " + index.lastRejection);
+  }
+
   /** The running deletions of one index: at most one sweep and one retry. */
   private final class ExpiringIndex {
     final IndexDefinition definition;
     final CommitAuthor author;
     final RejectedRows rejectedRows = new RejectedRows();
+    String lastRejection = "";
     boolean isSweeping;
     boolean isRetrying;
 
@@ -196,7 +204,7 @@ final class RowExpirer {
         case Decision.Accepted _ -> onStepAccepted(requireNonNull(step));
         case Decision.Postponed _ -> {}
         case Decision.Rejected(RuntimeException cause) -> {
-          var _ = CommitException.fromEvaluation(cause);
+          index.lastRejection = CommitException.fromEvaluation(cause).toFailure().message();
           onStepRejected(requireNonNull(step));
         }
         case Decision.Refused _, Decision.Answered _ ->
@@ -217,7 +225,7 @@ final class RowExpirer {
 
     @Override
     public long getClientId() {
-      return CLIENT_ID;
+      return CommitPipeline.EXPIRY_CLIENT_ID;
     }
 
     @Override
@@ -273,7 +281,7 @@ final class RowExpirer {
 
     @Override
     public long getClientId() {
-      return RETRY_CLIENT_ID;
+      return CommitPipeline.EXPIRY_RETRY_CLIENT_ID;
     }
 
     @Override

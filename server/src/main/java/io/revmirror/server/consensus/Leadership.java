@@ -21,6 +21,7 @@ import io.revmirror.server.stream.History;
 import io.revmirror.server.validation.CommitException;
 import io.revmirror.server.validation.PreparedWrites;
 import io.revmirror.server.validation.WriteRestriction;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -122,7 +123,18 @@ public final class Leadership {
     }
   }
 
+  /** Returns a message for each of the leader's own jobs that cannot proceed. */
+  public List<String> describeStalledJobs() {
+    if (pipeline != null) {
+      return pipeline.describeStalledJobs();
+    }
+    return raft.isLeader() && renumberer.isOutOfSpace()
+        ? List.of("cannot renumber the rows of a recovery; free or add space on the nodes' disks")
+        : List.of();
+  }
+
   void updatePipeline(WriteRestriction restriction) {
+    renumberer.setWriteRestriction(restriction);
     if (pipeline == null && raft.isLeaderReady()) {
       openPipelineIfPublished();
     }

@@ -18,6 +18,7 @@ import io.revmirror.protocol.read.SkippedRange;
 import io.revmirror.server.state.BatchMark;
 import io.revmirror.server.state.BatchMetadata;
 import io.revmirror.server.state.ReplicatedState;
+import io.revmirror.server.validation.WriteRestriction;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -67,6 +68,8 @@ final class TailRenumberer {
   private boolean isComplete = true;
   private boolean isScanning;
   private long retryNanos;
+  private WriteRestriction restriction = WriteRestriction.NONE;
+  private boolean isOutOfSpace;
 
   TailRenumberer(
       NodeContext context,
@@ -84,6 +87,15 @@ final class TailRenumberer {
     retryNanos = context.getNanoTime();
   }
 
+  void setWriteRestriction(WriteRestriction restriction) {
+    this.restriction = restriction;
+  }
+
+  /** Returns whether the next commit does not fit the disk of a voter. */
+  boolean isOutOfSpace() {
+    return isOutOfSpace && !isComplete;
+  }
+
   /** Continues the scan, and returns whether no row of the applied state is in a tail. */
   boolean advanceScan() {
     ReplicatedState state = replica.getState();
@@ -96,9 +108,12 @@ final class TailRenumberer {
       return true;
     }
     long revision = state.getEngine().getRevision();
+    // On an almost full disk, each step waits for reports that include the last one.
+    boolean isPaced = restriction.freeDiskBytes() != Long.MAX_VALUE;
     if (!isScanning
         && revision >= ranges.getLast().afterRevision()
-        && (context.getNanoTime() - retryNanos >= 0 || canProposeAfter.test(revision))) {
+        && (context.getNanoTime() - retryNanos >= 0
+            || (!isPaced && canProposeAfter.test(revision)))) {
       startStep(state.getEngine().openView(), tailRows);
     }
     return false;
@@ -150,13 +165,15 @@ final class TailRenumberer {
     long revision = step.revision();
     long historyHash = step.historyHash();
     for (long stepBytes = 0; !commits.isEmpty() && stepBytes < MAX_BYTES_PER_STEP; ) {
+      // Half of the space covers what the changes' sizes omit, such as headers and leases.
+      long spaceBytes = restriction.getMaxLogBytes() - stepBytes;
+      long maxBatchBytes = Math.min(MAX_BATCH_BYTES, spaceBytes / 2);
       ChangeBatchBuilder builder = new ChangeBatchBuilder(revision, historyHash);
       OriginSection origins = new OriginSection();
       while (!commits.isEmpty()) {
         boolean isDue = commits.getFirst().minRevision() <= revision + 1;
         long commitBytes = isDue ? commits.getFirst().sizeBytes() : 0;
-        if (builder.getCommitCount() > 0
-            && builder.getSizeBytes() + commitBytes > MAX_BATCH_BYTES) {
+        if (builder.getCommitCount() > 0 && builder.getSizeBytes() + commitBytes > maxBatchBytes) {
           break;
         }
         builder.beginCommit(TransactionId.NONE);
@@ -171,6 +188,11 @@ final class TailRenumberer {
       }
       byte[] originSection = origins.finishSection(context.environment().currentTimeMillis());
       ChangeBatch batch = builder.build(metadata.encode(originSection));
+      boolean fits = batch.getBytes().length <= spaceBytes;
+      isOutOfSpace = !fits && stepBytes == 0;
+      if (!fits) {
+        return;
+      }
       historyHash = batch.getHistoryHash();
       stepBytes += batch.getBytes().length;
       proposer.accept(batch);

@@ -92,7 +92,7 @@ public final class Committer {
   }
 
   private Decision commitChanges(WriteOperation operation, ChangeSet changes) {
-    CommitException violation = operation.isLimitedByQuotas() ? pending.checkQuotas(changes) : null;
+    CommitException violation = pending.checkQuotas(changes);
     if (violation != null) {
       return new Decision.Rejected(violation);
     }

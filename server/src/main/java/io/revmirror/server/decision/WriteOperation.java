@@ -60,10 +60,6 @@ public non-sealed interface WriteOperation extends Operation {
     return evaluation.get();
   }
 
-  default boolean isLimitedByQuotas() {
-    return true;
-  }
-
   /** Returns true if the operation has joined the queue of a retry lock on {@code changes}. */
   default boolean tryAwaitRetryLock(ChangeSet changes) {
     return false;

@@ -23,9 +23,9 @@ final class BackfillScan {
   private int rowCount;
   private byte @Nullable [] nextCursor;
 
-  BackfillScan(int scale) {
-    maxRowCount = scale * BackfillStep.MAX_ROW_COUNT;
-    maxBytes = scale * STEP_BYTES;
+  BackfillScan(double scale) {
+    maxRowCount = (int) Math.ceil(scale * BackfillStep.MAX_ROW_COUNT);
+    maxBytes = (int) Math.ceil(scale * STEP_BYTES);
   }
 
   /**

@@ -41,7 +41,8 @@ public final class BackfillStep {
    * Takes an {@code index} that {@link PendingState#findIndexToBackfill} has returned. {@code
    * scale} multiplies the limits on the rows and bytes of the step.
    */
-  public BackfillStep(PendingState pending, IndexDefinition index, int maxCommitBytes, int scale) {
+  public BackfillStep(
+      PendingState pending, IndexDefinition index, int maxCommitBytes, double scale) {
     this.scan = new BackfillScan(scale);
     this.pending = pending;
     this.index = index;

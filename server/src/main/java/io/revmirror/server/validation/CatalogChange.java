@@ -38,16 +38,23 @@ public record CatalogChange(
     this(dropped, stored, null, List.of());
   }
 
-  /** Puts {@code entry} into the prefix catalog. An entry that changes nothing is a no-op. */
+  /** Like {@link #ofLeaderEntry}, but refuses to grow the catalog beyond its limit. */
   static CatalogChange ofPrefixEntry(PrefixCatalog prefixes, PrefixEntry entry) {
     PrefixCatalog updated = prefixes.withEntry(entry);
-    if (updated.countBytes() > PrefixCatalog.MAX_BYTES) {
+    if (updated.countBytes() > Math.max(PrefixCatalog.MAX_BYTES, prefixes.countBytes())) {
       throw new CommitException(
           ErrorCode.LIMIT_EXCEEDED,
           "all schemas and keyspaces would have %d bytes, limit %d"
               .formatted(updated.countBytes(), PrefixCatalog.MAX_BYTES));
     }
-    return updated.equals(prefixes) ? NONE : new CatalogChange(null, null, entry, List.of());
+    return ofLeaderEntry(prefixes, entry);
+  }
+
+  /** Puts {@code entry} into the prefix catalog. An entry that changes nothing is a no-op. */
+  static CatalogChange ofLeaderEntry(PrefixCatalog prefixes, PrefixEntry entry) {
+    return prefixes.withEntry(entry).equals(prefixes)
+        ? NONE
+        : new CatalogChange(null, null, entry, List.of());
   }
 
   /** Starts a build. It replaces a failed index of that name; an identical index is a no-op. */
@@ -108,6 +115,11 @@ public record CatalogChange(
 
   boolean isEmpty() {
     return dropped == null && stored == null && prefixEntry == null && rebuilds.isEmpty();
+  }
+
+  boolean storesDefinition() {
+    return stored != null
+        || (prefixEntry != null && prefixEntry.status() != PrefixEntry.Status.DROPPED);
   }
 
   /** Returns whether this at most advances the backfill of an index of {@code catalog}. */

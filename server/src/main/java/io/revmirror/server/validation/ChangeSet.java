@@ -225,6 +225,10 @@ public final class ChangeSet {
     builder.addChanges(encoded);
   }
 
+  int getEncodedBytes() {
+    return encoded.getSizeBytes();
+  }
+
   int prefetchArrays() {
     return positions.prefetchArrays()
         + entryUpdates.getPositions().prefetchArrays()

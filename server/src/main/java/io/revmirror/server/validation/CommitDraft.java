@@ -187,9 +187,12 @@ public final class CommitDraft implements RowReader {
     return deriver.getCatalog();
   }
 
-  /** Makes {@code entry} the change of this commit, which must write no row. */
+  /**
+   * Makes {@code entry} the change of this commit, which must write no row. The caller bounds its
+   * size.
+   */
   public void putPrefixEntry(PrefixEntry entry) {
-    catalogChange = CatalogChange.ofPrefixEntry(getCatalog().prefixes(), entry);
+    catalogChange = CatalogChange.ofLeaderEntry(getCatalog().prefixes(), entry);
   }
 
   /** Returns the lease changes of a procedure's commit. */

@@ -1,5 +1,7 @@
 package io.revmirror.server.validation;
 
+import io.revmirror.engine.model.IndexDefinition;
+import io.revmirror.engine.model.IndexState;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.server.index.IndexEntryChange;
@@ -35,6 +37,14 @@ public record WriteRestriction(
       new Failure(
           ErrorCode.OVERLOADED,
           "a node's disk has too little free space for this commit; free or add space there, or use smaller commits");
+
+  private static final Failure CHECKPOINT_OVERDUE =
+      new Failure(
+          ErrorCode.OVERLOADED,
+          "the log exceeds the disk quota until a checkpoint is written; retry after a delay");
+
+  /** Commits that store a definition or its progress share the limits of this key prefix. */
+  private static final byte[] CATALOG_KEY = {0, '/'};
 
   /** About what a row occupies beyond its key and value. */
   private static final int ROW_OVERHEAD_BYTES = 48;
@@ -83,16 +93,26 @@ public record WriteRestriction(
     return freeDiskBytes < FreeSpaceBudget.MIN_FREE_BYTES ? DISK_FULL : null;
   }
 
+  /** Returns the most that a log entry may have if no reserve needs to remain. */
+  public long getMaxLogBytes() {
+    return freeDiskBytes - FreeSpaceBudget.MIN_FREE_BYTES;
+  }
+
+  /** Returns whether {@code error} refuses a commit for its size in the log, whatever its rows. */
+  public static boolean isLogSpaceRefusal(Throwable error) {
+    return error instanceof CommitException refusal
+        && (refusal.toFailure().equals(DISK_FULL)
+            || refusal.toFailure().equals(CHECKPOINT_OVERDUE));
+  }
+
   /** Returns the error if {@code commit} is refused, and otherwise counts it and returns null. */
   @Nullable CommitException checkCommit(
       ChangeSet commit, HeadroomUsage usage, FreeSpaceBudget freeSpace) {
-    if (cause.isEmpty()) {
+    if (cause.isEmpty() || commit.isEmpty()) {
       return null;
     }
     if (commit.rowChanges().isEmpty()) {
-      return !allowsGrowth() && commit.catalogChange().stored() != null
-          ? new CommitException(ErrorCode.QUOTA_EXCEEDED, cause)
-          : null;
+      return checkCommitWithoutRows(commit, usage, freeSpace);
     }
     Growth growth = measureGrowth(commit);
     byte[] firstKey = commit.rowChanges().getFirst().key();
@@ -103,17 +123,38 @@ public record WriteRestriction(
     } else if (isCheckpointOverdue
         && !usage.tryAddLogBytes(firstKey, estimateLogBytes(commit))
         && !tryUseReserve(commit, growth, usage)) {
-      return new CommitException(
-          ErrorCode.OVERLOADED,
-          "the log exceeds the disk quota until a checkpoint is written; retry after a delay");
+      return new CommitException(CHECKPOINT_OVERDUE);
     }
+    return checkFreeSpace(
+        firstKey, estimateLogBytes(commit, LOGGED_DELETE_OVERHEAD_BYTES), freeSpace);
+  }
+
+  /**
+   * An index build needs room to grow, unlike the repair of a ready index. A drop frees space, and
+   * the end of a lease is a revocation, so neither waits for a checkpoint.
+   */
+  private @Nullable CommitException checkCommitWithoutRows(
+      ChangeSet commit, HeadroomUsage usage, FreeSpaceBudget freeSpace) {
+    IndexDefinition stored = commit.catalogChange().stored();
+    if (!allowsGrowth() && stored != null && stored.state() == IndexState.BUILDING) {
+      return new CommitException(ErrorCode.QUOTA_EXCEEDED, cause);
+    }
+    if (!commit.catalogChange().storesDefinition()) {
+      return checkFreeSpace(new byte[0], commit.getEncodedBytes(), freeSpace);
+    }
+    return isCheckpointOverdue && !usage.tryAddLogBytes(CATALOG_KEY, commit.getEncodedBytes())
+        ? new CommitException(CHECKPOINT_OVERDUE)
+        : checkFreeSpace(CATALOG_KEY, commit.getEncodedBytes(), freeSpace);
+  }
+
+  private @Nullable CommitException checkFreeSpace(
+      byte[] key, long changeBytes, FreeSpaceBudget freeSpace) {
     if (freeDiskBytes != Long.MAX_VALUE) {
-      long logBytes =
-          LOGGED_COMMIT_OVERHEAD_BYTES + estimateLogBytes(commit, LOGGED_DELETE_OVERHEAD_BYTES);
-      if (!freeSpace.canLog(firstKey, logBytes)) {
+      long logBytes = LOGGED_COMMIT_OVERHEAD_BYTES + changeBytes;
+      if (!freeSpace.canLog(key, logBytes)) {
         return new CommitException(DISK_FULL);
       }
-      freeSpace.recordCommit(firstKey, logBytes);
+      freeSpace.recordCommit(key, logBytes);
     }
     return null;
   }

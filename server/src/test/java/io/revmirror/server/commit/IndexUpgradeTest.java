@@ -241,7 +241,7 @@ class IndexUpgradeTest {
         .collect(toMap(index -> "d/" + index, valueFactory::apply));
   }
 
-  private static TestSession inheritLegacyIndexes(
+  static TestSession inheritLegacyIndexes(
       TestLeader leader, Map<String, String> rows, IndexSpec... specs) {
     return inheritLegacyState(
         leader,

@@ -13,11 +13,17 @@ import io.revmirror.engine.model.PrefixCatalog;
 import io.revmirror.engine.model.PrefixEntry;
 import io.revmirror.engine.model.PrefixEntry.Kind;
 import io.revmirror.engine.model.PrefixEntry.Status;
+import io.revmirror.engine.model.SchemaDefinition;
 import io.revmirror.protocol.ErrorCode;
-import io.revmirror.server.validation.CommitException;
+import io.revmirror.protocol.commit.Committed;
+import io.revmirror.protocol.commit.Write;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PrefixCatalogTest {
   private static final PrefixEntry FIRST = createEntry("a/", 1);
@@ -56,11 +62,47 @@ class PrefixCatalogTest {
   }
 
   @Test
-  void entryBeyondTheSizeLimitIsRefused() {
-    Throwable error = commitEntry(createEntry("a/", PrefixCatalog.MAX_BYTES)).exceptionNow();
+  void sizeLimitRefusesOnlyRequestsThatGrowTheCatalog() {
+    TestSession session = new TestSession(leader);
+    PrefixEntry keyspace =
+        new PrefixEntry(Kind.KEYSPACE, FIRST.prefix(), Status.READY, new byte[0]);
+    session.beginTransaction().addWrite(new Write.PutPrefixEntry(keyspace)).expectCommit();
+    assertThat(commitEntry(createEntry("b/", PrefixCatalog.MAX_BYTES))).isCompleted();
 
-    assertThat(((CommitException) error).getCode()).isEqualTo(ErrorCode.LIMIT_EXCEEDED);
-    assertThat(getPrefixes().entries()).isEmpty();
+    session
+        .beginTransaction()
+        .addWrite(new Write.PutPrefixEntry(PrefixEntry.ofDropped(Kind.KEYSPACE, FIRST.prefix())))
+        .expectCommit();
+    session
+        .beginTransaction()
+        .addWrite(new Write.PutPrefixEntry(keyspace))
+        .expectFailure(ErrorCode.LIMIT_EXCEEDED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, 100", "-1000000, 1"})
+  void schemaCheckEndsAlthoughItsViolationsExceedTheSizeLimit(int freeBytes, int violationCount) {
+    TestSession session = new TestSession(leader);
+    TestTransaction rows = session.beginTransaction();
+    IntStream.range(0, 100).forEach(row -> rows.putRow("a/" + row, "no JSON"));
+    rows.expectCommit();
+    leader.setEvaluationTime(Duration.ofSeconds(1));
+    PrefixEntry schema =
+        new PrefixEntry(Kind.SCHEMA, FIRST.prefix(), Status.BUILDING, Keys.fromString("{}"));
+    var reply = session.beginTransaction().addWrite(new Write.PutPrefixEntry(schema)).submit();
+    leader.advanceTime(Duration.ofSeconds(1));
+    var _ = commitEntry(createEntry("b/", PrefixCatalog.MAX_BYTES - freeBytes));
+    assertThat(reply.resultNow()).isInstanceOf(Committed.class);
+
+    for (int second = 0; second < 10; second++) {
+      leader.advanceTime(Duration.ofSeconds(1));
+      leader.commitAll();
+    }
+
+    SchemaDefinition.Check check =
+        SchemaDefinition.findDefinition(getPrefixes(), FIRST.prefix()).check().orElseThrow();
+    assertThat(check.hasFailed()).isTrue();
+    assertThat(check.violations()).hasSize(violationCount);
   }
 
   private static PrefixEntry createEntry(String prefix, int payloadBytes) {
