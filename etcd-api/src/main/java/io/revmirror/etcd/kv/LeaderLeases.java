@@ -9,6 +9,7 @@ import io.revmirror.etcd.api.ResponseHeader;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.server.commit.LeaseManager;
+import io.revmirror.server.service.ForwardedDeadline;
 import io.revmirror.server.service.StoreService;
 import io.revmirror.server.validation.CommitException;
 import java.util.concurrent.CompletableFuture;
@@ -18,10 +19,14 @@ import java.util.function.Function;
 record LeaderLeases(StoreService store, Environment environment) {
   /** The header of the reply has only its revision. */
   CompletableFuture<EncodedTxnResponse> executeRequest(
-      LeaderRequest request, CommitAuthor author, Runnable admissionCheck) {
+      LeaderRequest request,
+      CommitAuthor author,
+      Runnable admissionCheck,
+      ForwardedDeadline deadline) {
     long scopeId = request.getLeaseScopeId();
     LeaseManager.LeaseCaller caller =
-        new LeaseManager.LeaseCaller(request.getClientId(), scopeId, author, admissionCheck);
+        new LeaseManager.LeaseCaller(
+            request.getClientId(), scopeId, author, admissionCheck, deadline::getRemainingNanos);
     return switch (request.getRequestCase()) {
       case LEASE_GRANT ->
           changeLeases(

@@ -20,6 +20,7 @@ import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.server.commit.Procedure;
 import io.revmirror.server.commit.ProcedureResult;
+import io.revmirror.server.service.ForwardedDeadline;
 import io.revmirror.server.service.StoreService;
 import io.revmirror.server.validation.CommitDraft;
 import io.revmirror.server.validation.CommitException;
@@ -154,7 +155,7 @@ final class LeaderWrites {
             });
   }
 
-  CompletableFuture<byte[]> executeOnLeader(byte[] requestBytes, Runnable deadlineCheck) {
+  CompletableFuture<byte[]> executeOnLeader(byte[] requestBytes, ForwardedDeadline deadline) {
     LeaderRequest request;
     try {
       request = LeaderRequest.parseFrom(requestBytes);
@@ -165,7 +166,7 @@ final class LeaderWrites {
         () -> {
           store.requireNotRevoked(request.getIdentity());
           request.getAliasesList().forEach(store::requireNotRevoked);
-          deadlineCheck.run();
+          deadline.requireNotPassed();
         };
     if (request.hasCompaction()) {
       return store
@@ -177,7 +178,7 @@ final class LeaderWrites {
         CommitAuthor.ofIdentity(request.getIdentity()).withReason(request.getReason());
     if (!request.hasTxn()) {
       return new LeaderLeases(store, environment)
-          .executeRequest(request, author, admissionCheck)
+          .executeRequest(request, author, admissionCheck, deadline)
           .thenApply(EncodedTxnResponse::toByteArray);
     }
 
@@ -186,7 +187,7 @@ final class LeaderWrites {
         .submitProcedure(
             request.getClientId(),
             requestBytes.length,
-            createProcedure(request, author, admissionCheck))
+            createProcedure(request, author, admissionCheck, deadline))
         .thenCompose(result -> encodeResult(request, result))
         .exceptionallyCompose(
             error ->
@@ -213,7 +214,10 @@ final class LeaderWrites {
   }
 
   private Procedure<EncodedTxnResponse> createProcedure(
-      LeaderRequest leaderRequest, CommitAuthor author, Runnable admissionCheck) {
+      LeaderRequest leaderRequest,
+      CommitAuthor author,
+      Runnable admissionCheck,
+      ForwardedDeadline deadline) {
     TxnRequest request = leaderRequest.getTxn();
     long maxResponseBytes = leaderRequest.getMaxResponseBytes();
     return new Procedure<>() {
@@ -232,6 +236,11 @@ final class LeaderWrites {
       @Override
       public void checkAdmission() {
         admissionCheck.run();
+      }
+
+      @Override
+      public long getRemainingNanos() {
+        return deadline.getRemainingNanos();
       }
 
       @Override

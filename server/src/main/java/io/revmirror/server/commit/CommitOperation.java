@@ -3,6 +3,7 @@ package io.revmirror.server.commit;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.engine.batch.CommitAuthor;
+import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
@@ -30,6 +31,7 @@ import io.revmirror.server.validation.ReadScan;
 import io.revmirror.server.validation.ReadValidator;
 import io.revmirror.server.validation.ValidationResult;
 import io.revmirror.server.validation.WriteValidator;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -99,6 +101,22 @@ final class CommitOperation implements WriteOperation {
   @Override
   public long getClientLatencyNanos() {
     return TimeUnit.MICROSECONDS.toNanos(request.timing().latencyMicros());
+  }
+
+  /** Its id can be fenced, and {@link #checkAdmission} has its timeout. */
+  @Override
+  public boolean isExpired(long nowNanos) {
+    return false;
+  }
+
+  @Override
+  public boolean canFollowRevision(long revision) {
+    return true;
+  }
+
+  @Override
+  public List<KeyRange> getEtcdDeletedRanges() {
+    return List.of();
   }
 
   @Override

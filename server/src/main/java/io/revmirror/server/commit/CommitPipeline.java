@@ -65,7 +65,6 @@ public final class CommitPipeline {
   private static final long COMPACTION_CLIENT_ID = Long.MIN_VALUE + 5;
 
   private final ReplicatedState state;
-  private final CommitConfig config;
   private final Environment environment;
   private final PendingState pending;
   private final Batcher batcher;
@@ -73,6 +72,7 @@ public final class CommitPipeline {
   private final RetryLockManager retryLocks;
   private final HotEntries hotEntries;
   private final CommitOperation.Context commitContext;
+  private final ProcedureCall.Context procedureContext;
   private final OutcomeResolver resolver;
 
   private final MirrorLagMonitor mirrorLag = new MirrorLagMonitor();
@@ -99,7 +99,6 @@ public final class CommitPipeline {
       Executor worker,
       History history,
       Consumer<ChangeBatch> proposer) {
-    this.config = config;
     this.environment = environment;
     this.state = state;
     this.pending = new PendingState(state);
@@ -111,8 +110,15 @@ public final class CommitPipeline {
     this.scheduler =
         new OperationScheduler(
             committer, batcher, sessions, pending, pacer, environment, coreLoop, worker);
+    this.retryLocks =
+        new RetryLockManager(
+            pending, batcher, environment, coreLoop, scheduler::enqueueWithPriority);
+    this.procedureContext =
+        new ProcedureCall.Context(
+            pending, batcher, retryLocks, config.maxCommitBytes(), environment::nanoTime);
     this.backfill =
-        new IndexBackfill(pending, scheduler, config.maxCommitBytes(), environment::nanoTime);
+        new IndexBackfill(
+            pending, scheduler, retryLocks, config.maxCommitBytes(), environment::nanoTime);
     this.leases =
         new LeaseManager(state, pending.getLeases(), this::submitProcedure, environment::nanoTime);
     this.expirer =
@@ -120,6 +126,7 @@ public final class CommitPipeline {
             state.getEngine(),
             pending,
             scheduler,
+            retryLocks,
             leases,
             config.maxCommitBytes(),
             environment::nanoTime);
@@ -131,9 +138,6 @@ public final class CommitPipeline {
     this.schemaChecker =
         new SchemaChecker(
             state.getEngine(), coreLoop, worker, environment::nanoTime, this::proposePrefixEntry);
-    this.retryLocks =
-        new RetryLockManager(
-            pending, batcher, environment, coreLoop, scheduler::enqueueWithPriority);
     this.hotEntries = new HotEntries(pending);
     ReadValidator readValidator = new ReadValidator(state, pending);
     this.commitContext =
@@ -215,9 +219,7 @@ public final class CommitPipeline {
             requestBytes,
             submitNanos,
             procedure,
-            pending,
-            batcher,
-            config.maxCommitBytes());
+            procedureContext);
     Failure diskFull = pending.getWriteRestriction().checkLogSpace();
     // Only a mark may use the last space, because the checkpoint that it starts frees the log.
     if (diskFull != null && clientId != MARK_CLIENT_ID) {

@@ -5,8 +5,8 @@ import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexState;
 import io.revmirror.engine.model.IndexUpgrade;
 import io.revmirror.protocol.Failure;
-import io.revmirror.server.decision.Decision;
-import io.revmirror.server.decision.WriteOperation;
+import io.revmirror.server.retrylock.LockWait;
+import io.revmirror.server.retrylock.RetryLockManager;
 import io.revmirror.server.scheduler.OperationScheduler;
 import io.revmirror.server.validation.BackfillStep;
 import io.revmirror.server.validation.ChangeSet;
@@ -21,7 +21,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Drives the builds and upgrades of indexes, as a sequence of expensive operations. */
-final class IndexBackfill implements WriteOperation, BackgroundJob {
+final class IndexBackfill extends BackgroundStep implements BackgroundJob {
   // A step computes for about 1 ms. On saturated processors its hand-offs to and from the worker
   // take far longer, whatever its size, so the next step is larger. See journal/audit.md.
   private static final long NANOS_PER_STEP_SCALE = TimeUnit.MILLISECONDS.toNanos(10);
@@ -46,8 +46,10 @@ final class IndexBackfill implements WriteOperation, BackgroundJob {
   IndexBackfill(
       PendingState pending,
       OperationScheduler scheduler,
+      RetryLockManager retryLocks,
       int maxCommitBytes,
       LongSupplier nanoClock) {
+    super(retryLocks);
     this.nanoClock = nanoClock;
     this.pending = pending;
     this.scheduler = scheduler;
@@ -115,18 +117,12 @@ final class IndexBackfill implements WriteOperation, BackgroundJob {
   }
 
   @Override
-  public void onDecided(Decision decision) {
-    switch (decision) {
-      case Decision.Accepted _ -> finishStep();
-      case Decision.Postponed _ -> {}
-      case Decision.Rejected(RuntimeException cause) ->
-          shrinkStep(CommitException.fromEvaluation(cause));
-      case Decision.Refused _, Decision.Answered _ ->
-          throw new IllegalStateException("a backfill step cannot end with " + decision);
-    }
+  LockWait createLockWait() {
+    return LockWait.forStep(nanoClock.getAsLong());
   }
 
-  private void finishStep() {
+  @Override
+  void onAccepted() {
     long stepNanos = nanoClock.getAsLong() - stepStartNanos;
     stepScale =
         stepScale < 1
@@ -137,7 +133,8 @@ final class IndexBackfill implements WriteOperation, BackgroundJob {
     scheduleStep();
   }
 
-  private void shrinkStep(CommitException cause) {
+  @Override
+  void onRejected(CommitException cause) {
     rejection = stepScale == MIN_STEP_SCALE ? cause : null;
     stepScale = Math.max(MIN_STEP_SCALE, stepScale / 2);
     isQueued = false;

@@ -8,6 +8,7 @@ import io.revmirror.engine.batch.CommitAuthor;
 import io.revmirror.engine.model.CommitOrigin;
 import io.revmirror.engine.model.Lease;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.server.retrylock.LockWait;
 import io.revmirror.server.state.ReplicatedState;
 import io.revmirror.server.validation.CommitDraft;
 import io.revmirror.server.validation.CommitException;
@@ -54,9 +55,19 @@ public final class LeaseManager implements BackgroundJob {
    * Who asks for a change.
    *
    * @param admissionCheck see {@link Procedure#checkAdmission}
+   * @param remainingNanos see {@link Procedure#getRemainingNanos}
    */
   public record LeaseCaller(
-      long clientId, long scopeId, CommitAuthor author, Runnable admissionCheck) {}
+      long clientId,
+      long scopeId,
+      CommitAuthor author,
+      Runnable admissionCheck,
+      LongSupplier remainingNanos) {
+    /** Creates a caller without a deadline. */
+    public LeaseCaller(long clientId, long scopeId, CommitAuthor author, Runnable admissionCheck) {
+      this(clientId, scopeId, author, admissionCheck, () -> Procedure.TIMEOUT_NANOS);
+    }
+  }
 
   /** {@code revision} has the grant of {@code lease}. */
   public record LeaseStatus(@Nullable Lease lease, long remainingSeconds, long revision) {}
@@ -181,8 +192,14 @@ public final class LeaseManager implements BackgroundJob {
           }
         };
     CommitAuthor author = CommitAuthor.STORE.withReason(CommitOrigin.describeLeaseExpiry(leaseId));
+    long lockDeadlineNanos = nanoClock.getAsLong() + LockWait.MAX_ESCALATED_EXPIRY_WAIT_NANOS;
     LeaseCaller caller =
-        new LeaseCaller(clientId, Lease.UNRESTRICTED_SCOPE_ID, author, renewalCheck);
+        new LeaseCaller(
+            clientId,
+            Lease.UNRESTRICTED_SCOPE_ID,
+            author,
+            renewalCheck,
+            () -> lockDeadlineNanos - nanoClock.getAsLong());
     var _ =
         runRevocation(caller, timer.lease())
             .whenComplete(
@@ -243,6 +260,11 @@ public final class LeaseManager implements BackgroundJob {
           @Override
           public void checkAdmission() {
             caller.admissionCheck().run();
+          }
+
+          @Override
+          public long getRemainingNanos() {
+            return caller.remainingNanos().getAsLong();
           }
 
           @Override

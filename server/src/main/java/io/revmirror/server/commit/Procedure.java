@@ -25,6 +25,11 @@ public interface Procedure<T> {
   /** Runs on the core loop, in the step that accepts the result. It throws to refuse that. */
   default void checkAdmission() {}
 
+  /** Returns the time until its caller's deadline, which limits its wait for retry locks. */
+  default long getRemainingNanos() {
+    return TIMEOUT_NANOS;
+  }
+
   /** Returns whether it changes the replicated state also when its draft stays empty. */
   default boolean hasEffectWithoutCommit() {
     return false;

@@ -9,27 +9,40 @@ import io.revmirror.server.batch.BatchWaiter;
 import io.revmirror.server.batch.Batcher;
 import io.revmirror.server.batch.DeferredReply;
 import io.revmirror.server.decision.Decision;
-import io.revmirror.server.decision.WriteOperation;
+import io.revmirror.server.retrylock.LockWait;
+import io.revmirror.server.retrylock.RetryLockManager;
 import io.revmirror.server.validation.ChangeSet;
 import io.revmirror.server.validation.CommitDraft;
 import io.revmirror.server.validation.CommitException;
 import io.revmirror.server.validation.PendingState;
+import io.revmirror.server.validation.ValidationResult;
 import io.revmirror.server.validation.WriteRestriction;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One run of a {@link Procedure}. Its result or exception is held until its batch has committed,
  * unless the exception needs no confirmation: waiting would add an entry to a log that may be full.
  */
-final class ProcedureCall<T> implements WriteOperation, BatchWaiter {
+final class ProcedureCall<T> extends SessionlessOperation implements BatchWaiter {
+  /** What all procedures of one term share. */
+  record Context(
+      PendingState pending,
+      Batcher batcher,
+      RetryLockManager retryLocks,
+      int maxCommitBytes,
+      LongSupplier nanoClock) {}
+
   private final CompletableFuture<ProcedureResult<T>> future = new CompletableFuture<>();
   private final Procedure<T> procedure;
   private final PendingState pending;
   private final Batcher batcher;
   private final int maxCommitBytes;
+  private final LongSupplier nanoClock;
   private final long clientId;
   private final boolean isBackground;
   private final int requestBytes;
@@ -46,17 +59,17 @@ final class ProcedureCall<T> implements WriteOperation, BatchWaiter {
       int requestBytes,
       long submitNanos,
       Procedure<T> procedure,
-      PendingState pending,
-      Batcher batcher,
-      int maxCommitBytes) {
+      Context context) {
+    super(context.retryLocks());
     this.submitNanos = submitNanos;
     this.clientId = clientId;
     this.isBackground = isBackground;
     this.requestBytes = requestBytes;
     this.procedure = procedure;
-    this.pending = pending;
-    this.batcher = batcher;
-    this.maxCommitBytes = maxCommitBytes;
+    this.pending = context.pending();
+    this.batcher = context.batcher();
+    this.maxCommitBytes = context.maxCommitBytes();
+    this.nanoClock = context.nanoClock();
   }
 
   CompletableFuture<ProcedureResult<T>> getFuture() {
@@ -110,13 +123,29 @@ final class ProcedureCall<T> implements WriteOperation, BatchWaiter {
   }
 
   @Override
-  public void onDecided(Decision decision) {
+  public ValidationResult validate(Supplier<ValidationResult> evaluation) {
+    return evaluation.get();
+  }
+
+  /** A quarter of a caller's time remains for the decision and the reply. */
+  @Override
+  LockWait createLockWait() {
+    long nowNanos = nanoClock.getAsLong();
+    long remainingNanos =
+        Math.min(procedure.getRemainingNanos(), submitNanos + Procedure.TIMEOUT_NANOS - nowNanos);
+    return isBackground
+        ? LockWait.forExpiry(nowNanos + remainingNanos - LockWait.MAX_ESCALATED_EXPIRY_WAIT_NANOS)
+        : LockWait.forCaller(nowNanos + remainingNanos - remainingNanos / 4);
+  }
+
+  @Override
+  void onFinalDecision(Decision decision) {
     switch (decision) {
       case Decision.Accepted(ChangeSet changes) -> completeAfterCommit(changes);
       case Decision.Rejected(RuntimeException cause) -> failCall(cause);
       case Decision.Refused(RuntimeException cause) -> failCall(cause);
-      case Decision.Postponed _ -> {}
-      case Decision.Answered _ -> throw new IllegalStateException("a procedure has no own reply");
+      case Decision.Answered _, Decision.Postponed _ ->
+          throw new IllegalStateException("a procedure cannot end with " + decision);
     }
   }
 

@@ -3,10 +3,7 @@ package io.revmirror.server.commit;
 import static java.util.Objects.requireNonNullElseGet;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -56,17 +53,7 @@ final class RejectedRows {
     return lastRetriedPosition;
   }
 
-  /** Returns the parts of {@code range} between the rejected rows, in ascending order. */
-  List<KeyRange> splitRange(KeyRange range) {
-    List<KeyRange> parts = new ArrayList<>();
-    KeyRange remaining = range;
-    for (byte[] position : positions) {
-      if (remaining.contains(position)) {
-        parts.add(new KeyRange(remaining.from(), position));
-        remaining = remaining.getRemainingRange(position, /* reverse= */ false);
-      }
-    }
-    parts.add(remaining);
-    return parts;
+  NavigableSet<byte[]> getPositions() {
+    return positions;
   }
 }

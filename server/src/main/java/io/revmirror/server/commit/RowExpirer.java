@@ -12,20 +12,24 @@ import io.revmirror.engine.model.CommitOrigin;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.Keys;
 import io.revmirror.protocol.Failure;
-import io.revmirror.server.decision.Decision;
-import io.revmirror.server.decision.WriteOperation;
+import io.revmirror.server.retrylock.LockWait;
+import io.revmirror.server.retrylock.RetryLockManager;
 import io.revmirror.server.scheduler.OperationScheduler;
 import io.revmirror.server.validation.ChangeSet;
 import io.revmirror.server.validation.CommitException;
 import io.revmirror.server.validation.ExpiryStep;
 import io.revmirror.server.validation.PendingState;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -38,10 +42,16 @@ import org.jspecify.annotations.Nullable;
  * <p>A <em>sweep</em> walks the due part of one index in {@link ExpiryStep}s, which are scheduled
  * and paced like a client's commits. The indexes are the only state, so a new leader just sweeps.
  * See journal/expiry.md.
+ *
+ * <p>Liveness: a sweep never stays at a row. One that is rejected, or that an escalated retry has
+ * locked, gets an operation of its own, and sweeps omit it meanwhile.
  */
 final class RowExpirer implements BackgroundJob {
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
   private static final int MAX_STEP_ROW_COUNT = 512;
+
+  /** Each costs every poll a search. Further rows do not wait for an escalated retry. */
+  private static final int MAX_LOCKED_ROW_COUNT = 1024;
 
   /** The cost of deleting a small row with two index entries. */
   private static final long ROW_NANOS = 8000;
@@ -52,6 +62,7 @@ final class RowExpirer implements BackgroundJob {
   private final Engine engine;
   private final PendingState pending;
   private final OperationScheduler scheduler;
+  private final RetryLockManager retryLocks;
   private final LeaseManager leases;
   private final int maxCommitBytes;
   private final LongSupplier nanoClock;
@@ -62,12 +73,14 @@ final class RowExpirer implements BackgroundJob {
       Engine engine,
       PendingState pending,
       OperationScheduler scheduler,
+      RetryLockManager retryLocks,
       LeaseManager leases,
       int maxCommitBytes,
       LongSupplier nanoClock) {
     this.engine = engine;
     this.pending = pending;
     this.scheduler = scheduler;
+    this.retryLocks = retryLocks;
     this.leases = leases;
     this.maxCommitBytes = maxCommitBytes;
     this.nanoClock = nanoClock;
@@ -101,12 +114,17 @@ final class RowExpirer implements BackgroundJob {
         .map(index -> "cannot delete due rows of an expiring index: " + index.lastRejection);
   }
 
-  /** The running deletions of one index: at most one sweep and one retry. */
+  /** The running deletions of one index: at most one sweep, one retry, and the locked rows. */
   private final class ExpiringIndex {
     final IndexDefinition definition;
     final CommitAuthor author;
     final RejectedRows rejectedRows = new RejectedRows();
+    final NavigableSet<byte[]> lockedPositions = new TreeSet<>(Keys.ORDER);
     String lastRejection = "";
+
+    /** When the last sweep began, or found nothing. Rows of the next one were not due yet. */
+    long scanNanos = nanoClock.getAsLong();
+
     boolean isSweeping;
     boolean isRetrying;
 
@@ -129,7 +147,7 @@ final class RowExpirer implements BackgroundJob {
       KeyRange duePositions = ExpiryRule.selectDuePositions(dueTime);
       long dueCount = 0;
       try (EngineView view = engine.openView()) {
-        for (KeyRange part : rejectedRows.splitRange(duePositions)) {
+        for (KeyRange part : selectSweptRanges(duePositions)) {
           dueCount += view.countIndex(definition.id(), part);
         }
       } catch (ViewExpiredException _) {
@@ -137,8 +155,25 @@ final class RowExpirer implements BackgroundJob {
       }
       if (dueCount > 0) {
         isSweeping = true;
-        new Sweep(this, dueTime, duePositions, dueCount).enqueueStep();
+        new Sweep(this, dueTime, duePositions, dueCount, scanNanos).enqueueStep();
       }
+      scanNanos = nanoClock.getAsLong();
+    }
+
+    /** Returns the parts of {@code range} between the rows that have their own operations. */
+    List<KeyRange> selectSweptRanges(KeyRange range) {
+      NavigableSet<byte[]> omittedPositions = new TreeSet<>(lockedPositions);
+      omittedPositions.addAll(rejectedRows.getPositions());
+      List<KeyRange> parts = new ArrayList<>();
+      KeyRange remaining = range;
+      for (byte[] position : omittedPositions) {
+        if (remaining.contains(position)) {
+          parts.add(new KeyRange(remaining.from(), position));
+          remaining = remaining.getRemainingRange(position, /* reverse= */ false);
+        }
+      }
+      parts.add(remaining);
+      return parts;
     }
 
     void startRetry(Instant dueTime) {
@@ -151,32 +186,36 @@ final class RowExpirer implements BackgroundJob {
   }
 
   /** Commits one {@link ExpiryStep} each time that it is queued. */
-  private abstract class Deletion implements WriteOperation {
+  private abstract class Deletion extends BackgroundStep {
     final ExpiringIndex index;
     final Instant dueTime;
+    final long scanNanos;
     private final long estimatedNanos;
     private @Nullable ExpiryStep step;
     private long evaluationStartNanos;
 
-    Deletion(ExpiringIndex index, Instant dueTime, long rowCount) {
+    Deletion(ExpiringIndex index, Instant dueTime, long rowCount, long scanNanos) {
+      super(retryLocks);
       this.index = index;
       this.dueTime = dueTime;
+      this.scanNanos = scanNanos;
       estimatedNanos = ROW_NANOS * Math.min(rowCount, MAX_STEP_ROW_COUNT);
     }
 
     abstract ExpiryStep createStep();
 
-    abstract void onStepAccepted(ExpiryStep accepted);
-
-    abstract void onStepRejected(ExpiryStep rejected);
+    final ExpiryStep getEvaluatedStep() {
+      return requireNonNull(step);
+    }
 
     final void enqueueStep() {
       scheduler.enqueue(getClientId(), this);
     }
 
     /** Returns false if {@link RejectedRows} is full. */
-    final boolean tryAddRejectedRow(byte[] position) {
+    final boolean tryAddRejectedRow(byte[] position, CommitException cause) {
       long nowNanos = nanoClock.getAsLong();
+      index.lastRejection = cause.toFailure().message();
       return index.rejectedRows.tryAddRow(position, nowNanos - evaluationStartNanos, nowNanos);
     }
 
@@ -197,20 +236,6 @@ final class RowExpirer implements BackgroundJob {
       step = evaluated;
       return state -> evaluated.evaluateStep(state, maxCommitBytes);
     }
-
-    @Override
-    public final void onDecided(Decision decision) {
-      switch (decision) {
-        case Decision.Accepted _ -> onStepAccepted(requireNonNull(step));
-        case Decision.Postponed _ -> {}
-        case Decision.Rejected(RuntimeException cause) -> {
-          index.lastRejection = CommitException.fromEvaluation(cause).toFailure().message();
-          onStepRejected(requireNonNull(step));
-        }
-        case Decision.Refused _, Decision.Answered _ ->
-            throw new IllegalStateException("an expiry step cannot end with " + decision);
-      }
-    }
   }
 
   /** It is queued again after each step. A row that it skips is left to the next sweep. */
@@ -218,8 +243,8 @@ final class RowExpirer implements BackgroundJob {
     private KeyRange positions;
     private int stepRowCount = MAX_STEP_ROW_COUNT;
 
-    Sweep(ExpiringIndex index, Instant dueTime, KeyRange positions, long dueCount) {
-      super(index, dueTime, dueCount);
+    Sweep(ExpiringIndex index, Instant dueTime, KeyRange positions, long dueCount, long scanNanos) {
+      super(index, dueTime, dueCount, scanNanos);
       this.positions = positions;
     }
 
@@ -231,23 +256,46 @@ final class RowExpirer implements BackgroundJob {
     @Override
     ExpiryStep createStep() {
       return new ExpiryStep(
-          index.definition, dueTime, index.rejectedRows.splitRange(positions), stepRowCount);
+          index.definition, dueTime, index.selectSweptRanges(positions), stepRowCount);
     }
 
     @Override
-    void onStepAccepted(ExpiryStep accepted) {
+    LockWait createLockWait() {
+      return LockWait.forExpiry(scanNanos).withoutEscalation();
+    }
+
+    /** Only the rows that the retry has read may wait beyond the usual bound. */
+    @Override
+    boolean tryDelegateLockedChanges(ChangeSet changes) {
+      List<byte[]> visitedPositions = getEvaluatedStep().getVisitedPositions();
+      if (nanoClock.getAsLong() - scanNanos >= LockWait.MAX_ESCALATED_EXPIRY_WAIT_NANOS
+          || index.lockedPositions.size() + visitedPositions.size() > MAX_LOCKED_ROW_COUNT
+          || !retryLocks.isLockedByEscalatedRetry(changes)) {
+        return false;
+      }
+      for (byte[] position : visitedPositions) {
+        index.lockedPositions.add(position);
+        new LockedRowDeletion(index, dueTime, position, scanNanos).enqueueStep();
+      }
+      continueSweep();
+      return true;
+    }
+
+    @Override
+    void onAccepted() {
       stepRowCount = Math.min(MAX_STEP_ROW_COUNT, stepRowCount + Math.ceilDiv(stepRowCount, 8));
-      continueAfter(accepted);
+      continueSweep();
     }
 
     /** Rows with many index entries, and a nearly full disk, allow only smaller commits. */
     @Override
-    void onStepRejected(ExpiryStep rejected) {
-      byte[] position = rejected.getLastPosition();
-      if (rejected.getVisitedRowCount() > 1) {
-        stepRowCount = rejected.getVisitedRowCount() / 2;
+    void onRejected(CommitException cause) {
+      List<byte[]> visitedPositions = getEvaluatedStep().getVisitedPositions();
+      if (visitedPositions.size() > 1) {
+        stepRowCount = visitedPositions.size() / 2;
         enqueueStep();
-      } else if (position != null && tryAddRejectedRow(position)) {
+      } else if (!visitedPositions.isEmpty()
+          && tryAddRejectedRow(visitedPositions.getFirst(), cause)) {
         enqueueStep();
       } else {
         index.isSweeping = false;
@@ -259,8 +307,8 @@ final class RowExpirer implements BackgroundJob {
       index.isSweeping = false;
     }
 
-    private void continueAfter(ExpiryStep finished) {
-      byte[] nextPosition = finished.getNextPosition();
+    private void continueSweep() {
+      byte[] nextPosition = getEvaluatedStep().getNextPosition();
       if (nextPosition == null) {
         index.isSweeping = false;
       } else {
@@ -270,13 +318,68 @@ final class RowExpirer implements BackgroundJob {
     }
   }
 
-  /** Deletes one of the {@link RejectedRows}. */
-  private final class Retry extends Deletion {
-    private final byte[] position;
+  /** Deletes one row that sweeps omit. */
+  private abstract class RowDeletion extends Deletion {
+    final byte[] position;
 
-    Retry(ExpiringIndex index, Instant dueTime, byte[] position) {
-      super(index, dueTime, /* rowCount= */ 1);
+    RowDeletion(ExpiringIndex index, Instant dueTime, byte[] position, long scanNanos) {
+      super(index, dueTime, /* rowCount= */ 1, scanNanos);
       this.position = position;
+    }
+
+    /** Runs once the operation has ended, whatever its outcome. */
+    abstract void onEnded();
+
+    @Override
+    final ExpiryStep createStep() {
+      // A majority's clocks may have been set back since the row was due.
+      KeyRange positions =
+          KeyRange.ofKey(position).intersectWith(ExpiryRule.selectDuePositions(dueTime));
+      return new ExpiryStep(index.definition, dueTime, List.of(positions), /* maxRowCount= */ 1);
+    }
+
+    @Override
+    final LockWait createLockWait() {
+      return LockWait.forExpiry(scanNanos);
+    }
+
+    @Override
+    final void onRejected(CommitException cause) {
+      var _ = tryAddRejectedRow(position, cause);
+      onEnded();
+    }
+
+    @Override
+    public final void refuse(Failure refusal) {
+      onEnded();
+    }
+  }
+
+  private final class LockedRowDeletion extends RowDeletion {
+    LockedRowDeletion(ExpiringIndex index, Instant dueTime, byte[] position, long scanNanos) {
+      super(index, dueTime, position, scanNanos);
+    }
+
+    @Override
+    public long getClientId() {
+      return CommitPipeline.EXPIRY_CLIENT_ID;
+    }
+
+    @Override
+    void onAccepted() {
+      onEnded();
+    }
+
+    @Override
+    void onEnded() {
+      index.lockedPositions.remove(position);
+    }
+  }
+
+  /** Deletes one of the {@link RejectedRows}. */
+  private final class Retry extends RowDeletion {
+    Retry(ExpiringIndex index, Instant dueTime, byte[] position) {
+      super(index, dueTime, position, nanoClock.getAsLong());
     }
 
     @Override
@@ -285,28 +388,14 @@ final class RowExpirer implements BackgroundJob {
     }
 
     @Override
-    ExpiryStep createStep() {
-      // A majority's clocks may have been set back since the row was due.
-      KeyRange positions =
-          KeyRange.ofKey(position).intersectWith(ExpiryRule.selectDuePositions(dueTime));
-      return new ExpiryStep(index.definition, dueTime, List.of(positions), /* maxRowCount= */ 1);
-    }
-
-    @Override
-    void onStepAccepted(ExpiryStep accepted) {
+    void onAccepted() {
       index.rejectedRows.removeRow(position);
-      index.isRetrying = false;
+      onEnded();
       index.startRetry(dueTime);
     }
 
     @Override
-    void onStepRejected(ExpiryStep rejected) {
-      var _ = tryAddRejectedRow(position);
-      index.isRetrying = false;
-    }
-
-    @Override
-    public void refuse(Failure refusal) {
+    void onEnded() {
       index.isRetrying = false;
     }
   }

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * An operation that may commit changes. It supplies the inputs of a {@link Committer}'s decision,
  * and answers its caller. Every method runs on the core loop.
+ *
+ * <p>No rule has a default, so a new kind of operation cannot skip one by omission.
  */
 public non-sealed interface WriteOperation extends Operation {
 
@@ -25,18 +27,14 @@ public non-sealed interface WriteOperation extends Operation {
   long getEstimatedNanos();
 
   /** Returns the recent median latency of its client's commits, or 0 if that is unknown. */
-  default long getClientLatencyNanos() {
-    return 0;
-  }
+  long getClientLatencyNanos();
 
   default boolean isExpensive() {
     return getEstimatedNanos() > CostMeter.MAX_INLINE_NANOS;
   }
 
   /** Returns whether the operation must be refused, because its caller may have abandoned it. */
-  default boolean isExpired(long nowNanos) {
-    return false;
-  }
+  boolean isExpired(long nowNanos);
 
   /**
    * Returns the function that computes what the operation would change in a state, or throws to
@@ -47,40 +45,28 @@ public non-sealed interface WriteOperation extends Operation {
   Function<PendingState, ChangeSet> beginEvaluation(boolean isOnWorker);
 
   /** Returns whether the last evaluation holds after {@code revision}, given that its reads do. */
-  default boolean canFollowRevision(long revision) {
-    return true;
-  }
+  boolean canFollowRevision(long revision);
 
   /**
    * Adds the checks that an evaluation does not make.
    *
    * @param evaluation supplies the result of a current evaluation, which may only then be computed
    */
-  default ValidationResult validate(Supplier<ValidationResult> evaluation) {
-    return evaluation.get();
-  }
+  ValidationResult validate(Supplier<ValidationResult> evaluation);
 
   /** Returns true if the operation has joined the queue of a retry lock on {@code changes}. */
-  default boolean tryAwaitRetryLock(ChangeSet changes) {
-    return false;
-  }
+  boolean tryAwaitRetryLock(ChangeSet changes);
 
   /** Returns the reason why the caller may no longer write, or null if it may. */
-  default @Nullable RuntimeException checkAdmission() {
-    return null;
-  }
+  @Nullable RuntimeException checkAdmission();
 
   /** Returns the id under which a session records the commit. */
-  default TransactionId getTransactionId() {
-    return TransactionId.NONE;
-  }
+  TransactionId getTransactionId();
 
   CommitAuthor getAuthor();
 
   /** Returns the ranges of the last evaluation's {@link EtcdDeletion}s. */
-  default List<KeyRange> getEtcdDeletedRanges() {
-    return List.of();
-  }
+  List<KeyRange> getEtcdDeletedRanges();
 
   /** Receives each decision. After a {@link Decision.Postponed}, it is evaluated again. */
   void onDecided(Decision decision);

@@ -211,6 +211,11 @@ final class LockQueue {
     deferredWrites.add(new DeferredWrite(write, estimate));
   }
 
+  /** Returns false if {@code write} no longer waits here. */
+  boolean removeDeferredWrite(Operation write) {
+    return deferredWrites.removeIf(deferred -> deferred.operation().equals(write));
+  }
+
   /** No write is deferred from now until the next holder acquires the lock. */
   List<Operation> drainDeferredWrites() {
     acceptsDeferredWrites = false;

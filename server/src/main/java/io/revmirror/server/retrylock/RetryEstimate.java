@@ -43,6 +43,14 @@ record RetryEstimate(
         timing.acceptsPendingRevision());
   }
 
+  /**
+   * Returns the estimate of a write without a transaction body. One without a caller tolerates any
+   * lock, so it starts no cooldown.
+   */
+  static RetryEstimate ofBlindWrite(long nowNanos, boolean hasCaller) {
+    return new RetryEstimate(nowNanos, 0, hasCaller ? 0 : MAX_HOLD_NANOS, 0, nowNanos, false);
+  }
+
   long getRetryNanos() {
     return Math.max(bodyNanos + latencyNanos, lastRetryNanos);
   }

@@ -190,6 +190,49 @@ public final class RetryLockManager {
         });
   }
 
+  /** Returns false only if no retry lock covers {@code changes}. It costs no search. */
+  public boolean mayDeferWrite(ChangeSet changes) {
+    return locks.mayDeferWrite(changes);
+  }
+
+  /** Returns whether {@code changes} would invalidate the reads of an escalated retry. */
+  public boolean isLockedByEscalatedRetry(ChangeSet changes) {
+    return locks.tryDeferWrite(
+        changes, queue -> queue.hasEscalatedHolder() && queue.canDeferWrite(Long.MAX_VALUE));
+  }
+
+  /**
+   * Returns true if {@code changes} would waste a retry lock. {@code write} then runs when that
+   * ends, or at a deadline of {@code wait}. It yields to one lock, and then only to escalated ones.
+   */
+  public boolean tryDeferWrite(ChangeSet changes, Operation write, LockWait wait) {
+    return locks.tryDeferWrite(
+        changes,
+        queue -> {
+          boolean isEscalated = queue.hasEscalatedHolder();
+          long waitNanos =
+              (isEscalated ? wait.escalatedDeadlineNanos : wait.deadlineNanos)
+                  - environment.nanoTime();
+          if (waitNanos <= 0
+              || (wait.hasWaited && !isEscalated)
+              || !queue.canDeferWrite(wait.hasCaller ? waitNanos : Long.MAX_VALUE)) {
+            return false;
+          }
+          queue.deferWrite(write, RetryEstimate.ofBlindWrite(getElapsedNanos(), wait.hasCaller));
+          wait.hasWaited = true;
+          wait.cancelTimer();
+          wait.timer =
+              coreLoop.schedule(
+                  waitNanos,
+                  () -> {
+                    if (queue.removeDeferredWrite(write)) {
+                      priorityQueue.accept(write);
+                    }
+                  });
+          return true;
+        });
+  }
+
   /** Refuses every waiting transaction and deferred write. */
   public void close(Failure refusal) {
     isClosed = true;

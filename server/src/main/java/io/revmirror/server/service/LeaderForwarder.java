@@ -123,7 +123,7 @@ final class LeaderForwarder {
     } else {
       FailureReplies.sendWhenDone(
           CompletableFuture.completedFuture(request.bytes())
-              .thenCompose(bytes -> handler.executeRequest(bytes, () -> checkDeadline(request)))
+              .thenCompose(bytes -> handler.executeRequest(bytes, () -> getRemainingNanos(request)))
               .thenApply(reply -> new ForwardedPayload(reply, createToken(topology), false)),
           reply ->
               receiver.accept(
@@ -139,11 +139,10 @@ final class LeaderForwarder {
     return new Token(topology.term(), context.getNanoTime());
   }
 
-  private void checkDeadline(ForwardedPayload request) {
-    if (request.timeoutNanos() > 0
-        && context.getNanoTime() - request.token().issueNanos() >= request.timeoutNanos()) {
-      throw new CommitException(ErrorCode.TIMEOUT, "the deadline of the request has passed");
-    }
+  private long getRemainingNanos(ForwardedPayload request) {
+    return request.timeoutNanos() > 0
+        ? request.timeoutNanos() - (context.getNanoTime() - request.token().issueNanos())
+        : Long.MAX_VALUE;
   }
 
   private final class ForwardedCall {

@@ -10,8 +10,8 @@ public interface LeaderHandler {
    * It is called again after it fails with {@code NOT_LEADER} or {@code TIMEOUT}, which must mean
    * that the request had no effect.
    *
-   * @param deadlineCheck throws {@code TIMEOUT} from the sender's deadline on. Run it in {@link
+   * @param deadline that of the sender. Check it in {@link
    *     io.revmirror.server.commit.Procedure#checkAdmission}.
    */
-  CompletableFuture<byte[]> executeRequest(byte[] request, Runnable deadlineCheck);
+  CompletableFuture<byte[]> executeRequest(byte[] request, ForwardedDeadline deadline);
 }

@@ -6,6 +6,7 @@ import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.StoredRow;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,10 +26,9 @@ public final class ExpiryStep {
   private final Instant dueTime;
   private final List<KeyRange> positions;
   private final int maxRowCount;
+  private final List<byte[]> visitedPositions = new ArrayList<>();
   private @Nullable ExpiryRule rule;
-  private int visitedRowCount;
   private long rowBytes;
-  private byte @Nullable [] lastPosition;
   private byte @Nullable [] nextPosition;
 
   /**
@@ -52,13 +52,8 @@ public final class ExpiryStep {
     return pending.readState(() -> deleteRows(pending, pending.createDraft(maxCommitBytes)));
   }
 
-  public int getVisitedRowCount() {
-    return visitedRowCount;
-  }
-
-  /** Returns the position of the last visited row, or null if there is none. */
-  public byte @Nullable [] getLastPosition() {
-    return lastPosition;
+  public List<byte[]> getVisitedPositions() {
+    return visitedPositions;
   }
 
   /** Returns where the following step continues, or null if no due row remains. */
@@ -67,9 +62,8 @@ public final class ExpiryStep {
   }
 
   private ChangeSet deleteRows(PendingState pending, CommitDraft draft) {
-    visitedRowCount = 0;
+    visitedPositions.clear();
     rowBytes = 0;
-    lastPosition = null;
     nextPosition = null;
     for (int rangeIndex = 0; rangeIndex < positions.size() && nextPosition == null; rangeIndex++) {
       pending
@@ -78,7 +72,7 @@ public final class ExpiryStep {
               index.id(),
               positions.get(rangeIndex),
               false,
-              maxRowCount - visitedRowCount + 1L,
+              maxRowCount - visitedPositions.size() + 1L,
               (indexKey, published) -> visitEntry(draft, indexKey, published));
     }
     return draft.buildChangeSet();
@@ -86,12 +80,11 @@ public final class ExpiryStep {
 
   private boolean visitEntry(CommitDraft draft, byte[] indexKey, StoredRow published) {
     byte[] position = Keys.concat(indexKey, published.key());
-    if (visitedRowCount == maxRowCount || rowBytes >= STEP_BYTES) {
+    if (visitedPositions.size() == maxRowCount || rowBytes >= STEP_BYTES) {
       nextPosition = position;
       return false;
     }
-    visitedRowCount++;
-    lastPosition = position;
+    visitedPositions.add(position);
     rowBytes += published.key().length + published.value().length;
     StoredRow current = draft.getRow(published.key());
     if (current != null

@@ -3,7 +3,6 @@ package io.revmirror.server.commit;
 import static io.revmirror.server.commit.TestTransaction.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
@@ -14,6 +13,7 @@ import io.revmirror.protocol.admin.HotEntryStatus;
 import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.commit.Conflict;
 import io.revmirror.protocol.commit.RetryTiming;
+import io.revmirror.server.validation.CommitDraft;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -182,14 +182,27 @@ class RetryLockTest {
   @Test
   void escalatedRetryCommitsBesideEtcdInserts() {
     var conflict = submitEscalatedConflict();
-    var insert = submitInsertProcedure();
+    var insert = submitInsertProcedure(Duration.ofSeconds(1));
 
     var retry = submitRetry(conflict);
     leader.commitAll();
 
     assertThat(insert).isCompleted();
-    Message reply = retry.resultNow();
-    ExpectedFailure.assertFails("Conflict", () -> assertThat(reply).isInstanceOf(Committed.class));
+    assertThat(retry.resultNow()).isEqualTo(new Committed(insert.resultNow().revision() - 1));
+  }
+
+  @Test
+  void etcdInsertWaitsForARetryUnlessItsDeadlineIsNearer() {
+    var conflict = submitConflicts(1).getFirst();
+    var insert = submitInsertProcedure(Duration.ofSeconds(1));
+    assertThat(insert).isNotDone();
+    var retry = submitRetry(conflict);
+    leader.commitAll();
+    assertThat(retry.resultNow()).isEqualTo(new Committed(insert.resultNow().revision() - 1));
+
+    assertThat(submitConflicts(1).getFirst()).isDone();
+
+    assertThat(submitInsertProcedure(Duration.ofMillis(5))).isCompleted();
   }
 
   @Test
@@ -321,18 +334,26 @@ class RetryLockTest {
 
   private CompletableFuture<Message> submitEscalatedConflict() {
     var conflict = submitConflicts(1).getFirst();
-    assertThat(submitInsertProcedure()).isCompleted();
+    assertThat(submitInsertProcedure(Duration.ZERO)).isCompleted();
     var retry = submitRetry(conflict);
     leader.commitAll();
     return retry;
   }
 
-  private CompletableFuture<ProcedureResult<Boolean>> submitInsertProcedure() {
+  private CompletableFuture<ProcedureResult<Boolean>> submitInsertProcedure(Duration timeout) {
     byte[] key = Keys.fromString("d/procedure" + deviceCount++);
     Procedure<Boolean> insert =
-        draft -> {
-          draft.putRow(key, Keys.fromString("{\"owner\":\"acme\"}"));
-          return true;
+        new Procedure<>() {
+          @Override
+          public Boolean execute(CommitDraft draft) {
+            draft.putRow(key, Keys.fromString("{\"owner\":\"acme\"}"));
+            return true;
+          }
+
+          @Override
+          public long getRemainingNanos() {
+            return timeout.toNanos();
+          }
         };
     var result = leader.getPipeline().submitProcedure(0, 0, insert);
     leader.commitAll();
