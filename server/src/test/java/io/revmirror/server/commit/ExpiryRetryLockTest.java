@@ -2,6 +2,7 @@ package io.revmirror.server.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.engine.batch.CommitAuthor;
 import io.revmirror.engine.model.FieldType;
 import io.revmirror.engine.model.IndexField;
@@ -92,14 +93,26 @@ class ExpiryRetryLockTest {
   void escalatedRetryDelaysARowForOneSecondAtMost(Expiry expiry) {
     putRow(expiry, "a/read/1", DUE_MILLIS - 1000);
     putRow(expiry, "a/read/2", DUE_MILLIS);
-    Conflict escalated = acquireEscalatedLock();
+    var _ = acquireEscalatedLock();
     runUntil(DUE_MILLIS + 900);
     assertThat(leader.getValue("a/read/2")).isNotNull();
 
     runUntil(DUE_MILLIS + 1080);
 
     assertThat(leader.getValue("a/read/2")).isNull();
-    assertThat(submitRetry(escalated)).isInstanceOf(Conflict.class);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void thirdAttemptOfOverOneSecondCommits(Expiry expiry) {
+    putRow(expiry, "a/read/1", DUE_MILLIS - 1000);
+    putRow(expiry, "a/read/2", DUE_MILLIS);
+    Conflict escalated = acquireEscalatedLock();
+    runUntil(DUE_MILLIS + 1080);
+
+    Message reply = submitRetry(escalated);
+
+    ExpectedFailure.assertFails("Conflict", () -> assertThat(reply).isInstanceOf(Committed.class));
   }
 
   /** Needs a row that is due 1 s before {@code DUE_MILLIS}, and returns just before that time. */

@@ -3,6 +3,7 @@ package io.revmirror.server.commit;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.engine.batch.ChangeBatchBuilder;
 import io.revmirror.engine.batch.CommitAuthor;
 import io.revmirror.engine.batch.LeaseChange;
@@ -19,6 +20,8 @@ import io.revmirror.engine.model.Lease;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.commit.Write;
 import io.revmirror.protocol.wire.FrameCodec;
 import io.revmirror.server.index.IndexVerifier;
@@ -115,6 +118,17 @@ class LargeRowTest {
     session.beginTransaction().addWrite(new Write.DropIndex("tags0")).expectCommit();
     passTime(Duration.ofSeconds(15));
     assertThat(leader.getValue(LARGE_KEY)).isNull();
+  }
+
+  @Test
+  void rowBeyondOneFrameInUniqueIndexesIsDeleted() {
+    startLeader(1 << 20, 4, true);
+    inheritLargeRow(7);
+
+    Message reply = session.beginTransaction().deleteRow(LARGE_KEY).call();
+
+    ExpectedFailure.assertFails(
+        "COMMIT_TOO_LARGE", () -> assertThat(reply).isInstanceOf(Committed.class));
   }
 
   @Test
