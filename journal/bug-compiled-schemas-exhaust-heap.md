@@ -4,7 +4,7 @@ A model found it on three nodes with heaps of 384 MiB, with schemas of 2 KiB tha
 
 **Cause.** One compilation was limited to 16 MiB, and their sum was not. The catalog's rules, the table of recent results and the preloader's queued tasks all retained compilations.
 
-**Fix.** Only `SchemaCache` retains compilations, up to an eighth of the maximum heap. The leader refuses a schema with which all would exceed that, unless it replaces one at least as large.
+**Fix.** Only `SchemaCache` retains compilations, up to a sixteenth of the maximum heap. The leader refuses a schema with which all would exceed that, unless it replaces one at least as large.
 Stored schemas beyond it are released by the clock algorithm and compiled again at their next use. An event loop compiles only up to 256 KiB, and otherwise passes the write to the worker.
 
 A refusal alone would not help a store that 0.6.0 filled, or a node with a smaller heap. A cache alone would admit schemas that make every write compile.

@@ -5,15 +5,18 @@ import io.revmirror.engine.compress.CompressionPolicy;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A multi-version, off-heap copy of the rows and indexes, used by store nodes and mirrors alike.
  *
  * <p>One thread, the writer, applies batches and publishes them. Any thread may call {@link
- * #openView}, {@link #getRevision} and {@link #getMemoryUsage}; readers take no lock and never
- * block the writer. All other methods belong to the writer.
+ * #openView}, {@link #readView}, {@link #getPublishedView}, {@link #getRevision} and {@link
+ * #getMemoryUsage}; readers take no lock and never block the writer. All other methods belong to
+ * the writer.
  */
 public interface Engine extends AutoCloseable {
   /** The revision of a store without commits. */
@@ -88,11 +91,36 @@ public interface Engine extends AutoCloseable {
   boolean reclaimMemory();
 
   /**
-   * Opens a view of the published revision.
+   * Opens a view of the published revision, for a read that is long or cannot be repeated. Any
+   * later publication may expire the view, however short its use, so the caller must handle a
+   * {@link ViewExpiredException}. Other callers use {@link #readView} or {@link #getPublishedView}.
    *
    * @throws ViewExpiredException if the engine is closed
    */
   EngineView openView();
+
+  /**
+   * Returns the result of {@code reader} on a view of the published revision. If the view expires,
+   * the reader runs again on a new one, so it must be short and have no side effect.
+   *
+   * @throws ViewExpiredException only if the engine is closed
+   */
+  default <T extends @Nullable Object> T readView(Function<EngineView, T> reader) {
+    while (true) {
+      EngineView view = openView();
+      try (view) {
+        return reader.apply(view);
+      } catch (ViewExpiredException _) {
+        // Only a publication expires a view, also one of the same revision.
+      }
+    }
+  }
+
+  /**
+   * Returns a closed view of the published revision, for its hashes, digests, catalog and sizes. It
+   * retains no memory and never fails, not even once the engine is closed.
+   */
+  EngineView getPublishedView();
 
   /** Returns the last published revision. */
   long getRevision();

@@ -57,6 +57,35 @@ class ViewLifecycleTest {
   }
 
   @Test
+  void readViewRepeatsAReaderWhoseViewExpires() {
+    engine.setMaxRetainedBytes(100_000);
+
+    long modRevision =
+        engine.readView(
+            view -> {
+              overwriteRow(view.getRevision() == Engine.INITIAL_REVISION ? 700 : 0);
+              return view.getModRevision(KEY);
+            });
+
+    assertThat(modRevision).isEqualTo(engine.getRevision());
+    engine.close();
+    assertThatThrownBy(() -> engine.readView(EngineView::getRevision))
+        .isInstanceOf(ViewExpiredException.class);
+  }
+
+  @Test
+  void publishedViewRetainsNothingAndOutlastsTheEngine() {
+    overwriteRow(1);
+    EngineView view = engine.getPublishedView();
+    view.close();
+    assertThatIllegalStateException().isThrownBy(() -> view.getRow(KEY));
+    assertThat(engine.getWriterView().getRow(KEY)).isNotNull();
+
+    assertThat(engine.closeAfterViews()).isCompleted();
+    assertThat(engine.getPublishedView().getRowCount()).isOne();
+  }
+
+  @Test
   void rowHistoryShortensAtTheMemoryBound() {
     engine.setMaxRetainedBytes(100_000);
     engine.retainRowHistoryFrom(1);

@@ -170,6 +170,11 @@ public final class OffHeapEngine implements Engine {
   }
 
   @Override
+  public EngineView getPublishedView() {
+    return PinnedView.createClosed(this, writerPin, publishedState);
+  }
+
+  @Override
   public long getRevision() {
     return publishedState.revision();
   }

@@ -16,6 +16,13 @@ final class PinnedView extends AbstractView {
     this.state = state;
   }
 
+  /** Returns a view that refuses to read rows, and never releases {@code pin}. */
+  static PinnedView createClosed(OffHeapEngine engine, Pin pin, EngineState state) {
+    PinnedView view = new PinnedView(engine, pin, state);
+    view.closedFlag = 1;
+    return view;
+  }
+
   @Override
   EngineState getState() {
     return state;

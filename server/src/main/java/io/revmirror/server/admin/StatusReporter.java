@@ -1,7 +1,6 @@
 package io.revmirror.server.admin;
 
 import io.revmirror.engine.EngineView;
-import io.revmirror.engine.ViewExpiredException;
 import io.revmirror.protocol.admin.CommitLatency;
 import io.revmirror.protocol.admin.FollowerProgress;
 import io.revmirror.protocol.admin.LogStatus;
@@ -60,14 +59,10 @@ final class StatusReporter {
 
   /** The node is not ready unless {@code diskProblem} is empty. */
   NodeStatus createStatus(CommitLatency commitLatency, String diskProblem) {
-    while (true) {
-      EngineView view = driver.getHandle().getEngine().openView();
-      try (view) {
-        return createStatus(commitLatency, diskProblem, view);
-      } catch (ViewExpiredException _) {
-        // The engine's worker has published a group. Only the core loop can start the next one.
-      }
-    }
+    return driver
+        .getHandle()
+        .getEngine()
+        .readView(view -> createStatus(commitLatency, diskProblem, view));
   }
 
   private NodeStatus createStatus(

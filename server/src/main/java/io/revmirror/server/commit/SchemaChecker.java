@@ -91,12 +91,11 @@ final class SchemaChecker {
 
   @SuppressWarnings("ReferenceEquality") // Views share a catalog until it changes.
   private void refreshRounds(boolean isClusterUpgraded) {
-    try (EngineView view = engine.openView()) {
-      if (view.getCatalog().prefixes() != catalog || isClusterUpgraded != isCatalogUpgradable) {
-        catalog = view.getCatalog().prefixes();
-        isCatalogUpgradable = isClusterUpgraded;
-        roundStarters = listRoundStarters();
-      }
+    EngineView view = engine.getPublishedView();
+    if (view.getCatalog().prefixes() != catalog || isClusterUpgraded != isCatalogUpgradable) {
+      catalog = view.getCatalog().prefixes();
+      isCatalogUpgradable = isClusterUpgraded;
+      roundStarters = listRoundStarters();
     }
   }
 

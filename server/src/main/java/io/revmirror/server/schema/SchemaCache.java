@@ -1,5 +1,6 @@
 package io.revmirror.server.schema;
 
+import io.revmirror.protocol.runtime.MemoryLimits;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -11,7 +12,8 @@ import java.util.SequencedMap;
  * earlier release or a node with a larger heap has admitted them. Thread-safe.
  */
 final class SchemaCache {
-  static final SchemaCache SHARED = new SchemaCache(Runtime.getRuntime().maxMemory() / 8);
+  static final SchemaCache SHARED =
+      new SchemaCache(MemoryLimits.OF_PROCESS.getCompiledSchemaBytes());
 
   private final long capacityBytes;
   private final SequencedMap<CompiledSchema, Long> heapBytesBySchema = new LinkedHashMap<>();

@@ -46,6 +46,9 @@ final class SchemaCompiler {
   /** For each node of the document's tree, which a compilation retains. */
   private static final int TREE_NODE_BYTES = 128;
 
+  /** A character takes 1 or 2 bytes in the tree, and as many in the document's text. */
+  private static final int CHARACTER_BYTES = 3;
+
   /** For the registry and the dialect of each compilation. */
   private static final int FIXED_BYTES = 12 << 10;
 
@@ -119,14 +122,13 @@ final class SchemaCompiler {
     return new Compilation(schema, FIXED_BYTES + estimateTreeBytes(document) + compiler.heapBytes);
   }
 
-  /** Counts each character for the tree and for the document's text, in up to 2 bytes each. */
   private static long estimateTreeBytes(JsonNode node) {
-    long byteCount = TREE_NODE_BYTES + 2L * Character.BYTES * node.asText().length();
+    long byteCount = TREE_NODE_BYTES + (long) CHARACTER_BYTES * node.asText().length();
     for (JsonNode child : node) {
       byteCount += estimateTreeBytes(child);
     }
     for (Map.Entry<String, JsonNode> member : node.properties()) {
-      byteCount += 2L * Character.BYTES * member.getKey().length();
+      byteCount += (long) CHARACTER_BYTES * member.getKey().length();
     }
     return byteCount;
   }

@@ -28,7 +28,7 @@ public final class SchemaPreloader {
   /** One task at a time, because each retains its catalog and its samples. */
   private volatile boolean isCompiling;
 
-  /** Confined to the worker. */
+  /** Belongs to the worker while {@link #isCompiling}. */
   private long remainingWarmUpNanos = WARM_UP_NANOS;
 
   /** Takes a {@code worker} with one thread. */
@@ -42,15 +42,14 @@ public final class SchemaPreloader {
     if (isCompiling) {
       return;
     }
-    try (EngineView view = engine.openView()) {
-      RowSchemas published = schemas.withCatalog(view.getCatalog().prefixes());
-      if (published != schemas && !(published.isEmpty() && schemas.isEmpty())) {
-        List<Sample> samples = collectSamples(view);
-        isCompiling = true;
-        worker.execute(() -> compileSchemas(published, samples));
-      }
-      schemas = published;
+    RowSchemas published = schemas.withCatalog(engine.getPublishedView().getCatalog().prefixes());
+    if (published != schemas && !published.isEmpty()) {
+      List<Sample> samples =
+          remainingWarmUpNanos > 0 ? engine.readView(SchemaPreloader::collectSamples) : List.of();
+      isCompiling = true;
+      worker.execute(() -> compileSchemas(published, samples));
     }
+    schemas = published;
   }
 
   private static List<Sample> collectSamples(EngineView view) {

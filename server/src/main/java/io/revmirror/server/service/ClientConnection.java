@@ -323,7 +323,7 @@ final class ClientConnection {
     raft.getReadBarrier()
         .waitUntilCurrent(
             () -> {
-              EngineView view = captureClosedView();
+              EngineView view = raft.getEngine().getPublishedView();
               // The cost of a reply grows with the scope, so the core loop does not compute it.
               connection
                   .getEventLoop()
@@ -374,13 +374,6 @@ final class ClientConnection {
     connection.send(requestId, new FetchReply(findHistoryRefusal() == null ? batches : List.of()));
   }
 
-  /** Returns the published revision with its hashes and digests, but without its rows. */
-  private EngineView captureClosedView() {
-    EngineView view = raft.getEngine().openView();
-    view.close();
-    return view;
-  }
-
   private static Message createProbeReply(EngineView view, Scope scope) {
     OptionalLong digest = view.findDigest(scope);
     if (digest.isEmpty()) {
@@ -412,9 +405,8 @@ final class ClientConnection {
   /** Returns why this node could not confirm a stream of {@code scope}, or null. */
   private @Nullable Failure findScopeRefusal(Scope scope) {
     try {
-      return createProbeReply(captureClosedView(), scope) instanceof Failure failure
-          ? failure
-          : null;
+      Message reply = raft.getEngine().readView(view -> createProbeReply(view, scope));
+      return reply instanceof Failure failure ? failure : null;
     } catch (ViewExpiredException e) {
       // A stopping node closes its engine while the client loops still run their queued tasks.
       return new Failure(ErrorCode.NOT_READY, "node " + store.getNodeId() + ": " + e.getMessage());

@@ -15,28 +15,31 @@ final class KeyspaceReporter {
   private KeyspaceReporter() {}
 
   static KeyspacesReply describeKeyspaces(RaftHandle raft, Identity identity) {
+    return raft.getEngine().readView(view -> describeKeyspaces(raft, identity, view));
+  }
+
+  private static KeyspacesReply describeKeyspaces(
+      RaftHandle raft, Identity identity, EngineView view) {
     SnapshotService snapshots = raft.getSnapshotService();
     Scope servedKeyspaces = snapshots.getServedKeyspaces();
     int checkpointPercent = snapshots.estimateCheckpointPercent();
-    try (EngineView view = raft.getEngine().openView()) {
-      Scope keyspaces = view.getTrackedKeyspaces();
-      int[] subscriberCounts = raft.getFeed().countSubscribers(keyspaces);
-      List<KeyspacesReply.Entry> entries = new ArrayList<>();
-      for (int index = 0; index < subscriberCounts.length; index++) {
-        byte[] prefix = keyspaces.getPrefix(index);
-        if (identity.canReadKey(prefix)) {
-          boolean isReady =
-              servedKeyspaces.indexOf(prefix) != Scope.NOT_FOUND
-                  && view.findDigest(Scope.of(List.of(prefix))).isPresent();
-          entries.add(
-              new KeyspacesReply.Entry(
-                  prefix,
-                  view.countRows(KeyRange.ofPrefix(prefix)),
-                  isReady ? KeyspacesReply.READY_PERCENT : checkpointPercent,
-                  subscriberCounts[index]));
-        }
+    Scope keyspaces = view.getTrackedKeyspaces();
+    int[] subscriberCounts = raft.getFeed().countSubscribers(keyspaces);
+    List<KeyspacesReply.Entry> entries = new ArrayList<>();
+    for (int index = 0; index < subscriberCounts.length; index++) {
+      byte[] prefix = keyspaces.getPrefix(index);
+      if (identity.canReadKey(prefix)) {
+        boolean isReady =
+            servedKeyspaces.indexOf(prefix) != Scope.NOT_FOUND
+                && view.findDigest(Scope.of(List.of(prefix))).isPresent();
+        entries.add(
+            new KeyspacesReply.Entry(
+                prefix,
+                view.countRows(KeyRange.ofPrefix(prefix)),
+                isReady ? KeyspacesReply.READY_PERCENT : checkpointPercent,
+                subscriberCounts[index]));
       }
-      return new KeyspacesReply(view.getRevision(), entries);
     }
+    return new KeyspacesReply(view.getRevision(), entries);
   }
 }

@@ -365,9 +365,7 @@ public final class StoreService {
   }
 
   IndexCatalog getCatalog() {
-    try (EngineView view = raft.getEngine().openView()) {
-      return view.getCatalog();
-    }
+    return raft.getEngine().getPublishedView().getCatalog();
   }
 
   CommitException createRecoveringException() {

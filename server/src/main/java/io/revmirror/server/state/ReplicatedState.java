@@ -123,10 +123,9 @@ public final class ReplicatedState {
 
   /** Returns the commit that takes the published state across {@code range}, in this cluster. */
   public ChangeBatch createSkippingBatch(SkippedRange range, long timeMillis) {
-    try (EngineView view = engine.openView()) {
-      return new SkippingBatch(view.getRevision(), view.getHistoryHash(), getClockMillis())
-          .build(range, /* predecessorId= */ null, timeMillis);
-    }
+    EngineView view = engine.getPublishedView();
+    return new SkippingBatch(view.getRevision(), view.getHistoryHash(), getClockMillis())
+        .build(range, /* predecessorId= */ null, timeMillis);
   }
 
   /** Captures the state that a checkpoint holds besides the engine's. Any thread may encode it. */
@@ -219,9 +218,7 @@ public final class ReplicatedState {
 
   /** Returns the total length of the published keys and values. */
   public long getDataBytes() {
-    try (EngineView view = engine.openView()) {
-      return view.getDataBytes();
-    }
+    return engine.getPublishedView().getDataBytes();
   }
 
   /** See {@link BatchMetadata#clockMillis}. */

@@ -408,12 +408,11 @@ public final class NodeStorage {
   }
 
   private static void startFeed(ChangeFeed feed, LogIndex index, LoadedCheckpoint checkpoint) {
-    try (EngineView view = checkpoint.engine().openView()) {
-      boolean hasHistory = index.containsPosition(checkpoint.metadata().position());
-      long oldestRevision =
-          hasHistory ? Math.min(index.getFirstRevision(), view.getRevision()) : view.getRevision();
-      feed.startAt(view.getRevision(), view.getHistoryHash(), oldestRevision);
-    }
+    EngineView view = checkpoint.engine().getPublishedView();
+    boolean hasHistory = index.containsPosition(checkpoint.metadata().position());
+    long oldestRevision =
+        hasHistory ? Math.min(index.getFirstRevision(), view.getRevision()) : view.getRevision();
+    feed.startAt(view.getRevision(), view.getHistoryHash(), oldestRevision);
   }
 
   private void closeFiles() {

@@ -3,7 +3,6 @@ package io.revmirror.server.storage;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import io.revmirror.engine.Engine;
-import io.revmirror.engine.EngineView;
 import io.revmirror.server.disk.BackgroundIo;
 import io.revmirror.server.disk.DataDirectory;
 import io.revmirror.server.log.DurableLog;
@@ -88,9 +87,7 @@ final class Retention {
     this.readHolds = new RetentionHolds(nanoClock);
     this.compactionPoint = files.compactionPoint();
     this.appliedIndex = checkpoints.getNewestLogIndex();
-    try (EngineView view = files.checkpoint().engine().openView()) {
-      dataBytes = view.getDataBytes();
-    }
+    dataBytes = files.checkpoint().engine().getPublishedView().getDataBytes();
     feed.markCompacted(Math.min(compactionPoint.revision(), feed.getRevision()));
   }
 

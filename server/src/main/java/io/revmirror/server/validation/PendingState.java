@@ -248,25 +248,21 @@ public final class PendingState {
     if (dependencies != null) {
       return reader.get();
     }
-    while (true) {
-      EngineView openedView = engine.openView();
-      try (openedView) {
-        view = openedView;
-        changes.discardThrough(openedView.getRevision());
-        return reader.get();
-      } catch (ViewExpiredException e) {
-        if (engine.getRevision() == openedView.getRevision()) {
-          throw e;
-        }
-      } catch (CommitException | CostLimitException e) {
-        throw e;
-      } catch (RuntimeException e) {
-        changes.resetOverlays();
-        throw e;
-      } finally {
-        view = null;
-      }
-    }
+    return engine.readView(
+        openedView -> {
+          try {
+            view = openedView;
+            changes.discardThrough(openedView.getRevision());
+            return reader.get();
+          } catch (CommitException | CostLimitException | ViewExpiredException e) {
+            throw e;
+          } catch (RuntimeException e) {
+            changes.resetOverlays();
+            throw e;
+          } finally {
+            view = null;
+          }
+        });
   }
 
   public CommitDraft createDraft(int maxCommitBytes) {

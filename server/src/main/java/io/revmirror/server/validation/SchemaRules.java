@@ -102,7 +102,7 @@ final class SchemaRules {
     if (!new RowSchemas(catalog).hasRoomFor(existing.prefix(), schema)) {
       throw new CommitException(
           ErrorCode.LIMIT_EXCEEDED,
-          ("all compiled schemas would need over %d MiB, an eighth of the leader's heap; drop or"
+          ("all compiled schemas would need over %d MiB, a sixteenth of the leader's heap; drop or"
                   + " simplify a schema, or give the nodes a larger heap")
               .formatted(RowSchemas.getMaxHeapBytes() >> 20));
     }

@@ -73,10 +73,7 @@ public final class WritePreparer {
    * them.
    */
   public void precheckRows(Engine engine, Consumer<BiConsumer<byte[], byte[]>> rowSource) {
-    RowSchemas schemas;
-    try (EngineView view = engine.openView()) {
-      schemas = getDeriver(view.getCatalog()).getSchemas();
-    }
+    RowSchemas schemas = getDeriver(engine.getPublishedView().getCatalog()).getSchemas();
     if (!schemas.isEmpty()) {
       CostMeter meter = new CostMeter(CostMeter.MAX_INLINE_NANOS);
       try {

@@ -12,6 +12,7 @@ import io.revmirror.engine.model.Keys;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.commit.Resolved;
 import io.revmirror.server.index.IndexVerifier;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
@@ -93,7 +94,10 @@ class EvaluationDefectTest {
         Proxy.newProxyInstance(
             type.getClassLoader(),
             new Class<?>[] {type},
-            (_, method, arguments) -> {
+            (proxy, method, arguments) -> {
+              if (method.isDefault()) {
+                return InvocationHandler.invokeDefault(proxy, method, arguments);
+              }
               if (hasDefect
                   && method.getName().equals("getRow")
                   && Arrays.equals((byte[]) arguments[0], Keys.fromString(DEFECT_KEY))) {

@@ -168,7 +168,7 @@ class SchemaTest {
     Message reply = proposeSchema("0/", documents.apply(0)).call();
     while (!(reply instanceof Failure)) {
       count++;
-      assertThat(count * (14L << 20)).isLessThan(Runtime.getRuntime().maxMemory() / 8);
+      assertThat(count * (14L << 20)).isLessThan(Runtime.getRuntime().maxMemory() / 16);
       reply = proposeSchema(count + "/", documents.apply(count)).call();
     }
 
