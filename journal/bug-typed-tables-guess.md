@@ -21,6 +21,9 @@ A `JsonNode` with a 19-digit decimal read back rounded, and one with 1,201 digit
 **Options.** These were compared by reasoning. Taking each object's class from the encoding of the decoded value needs the stored and decoded arrays to line up, which skipped
 subtypes and sorted sets prevent. Refusing the put of a subtype with another encoding needs the index catalog, which [a put no longer uses](implied-members.md).
 
+The first version refused two valid rows: an enum as a subtype, which it wrote with the serializer of the interface, and an empty `char[]`. Putting, reading and merging
+nine unusual classes with both this library and 0.6.0 showed them.
+
 **What remains.** An integer for an `Instant` is read in the mapper's unit, so epoch milliseconds under a mapper of seconds give a year beyond 50,000; the default mapper refuses integers.
 An enum inside a value declared as `Object` is queried in the default encoding.
 

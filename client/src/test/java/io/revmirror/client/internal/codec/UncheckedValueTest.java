@@ -222,6 +222,28 @@ Extensible     | {'a':%s}
                     .hasMessageContaining(member));
   }
 
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
+  @JsonSubTypes(@JsonSubTypes.Type(value = Action.class, name = "action"))
+  interface Permission {}
+
+  enum Action implements Permission {
+    READ,
+    WRITE
+  }
+
+  @Test
+  void enumSubtypeAndEmptyCharacterArrayAreRead() throws IOException {
+    @SuppressWarnings("ArrayRecordComponent") // Applications declare such records.
+    record Access(Permission permission, char[] secret) {}
+    for (JacksonVersion version : JacksonVersion.values()) {
+      JsonCodec<Access> codec = TestCodecs.createCodec(version, Access.class);
+      assertThat(readRow(codec, "{'permission':['action','WRITE'],'secret':'','x':1}").permission())
+          .isEqualTo(Action.WRITE);
+      assertThatThrownBy(() -> readRow(codec, "{'permission':['action',1]}"))
+          .hasMessageContaining("member /permission ");
+    }
+  }
+
   static final class PersonResolver extends TypeIdResolverBase {
     private static final long serialVersionUID = 1;
 

@@ -30,7 +30,10 @@ public sealed interface TypeDescription {
             format.getFeature(JsonFormat.Feature.ACCEPT_CASE_INSENSITIVE_PROPERTIES));
   }
 
-  /** An enum, a {@code byte[]} in Base64, or a non-container class of the JDK or of Jackson. */
+  /**
+   * An enum, an array that is written as a string, or a non-container class of the JDK or of
+   * Jackson.
+   */
   record ScalarType(Class<?> rawClass) implements TypeDescription {}
 
   /** A collection, an array, a reference, or a class that is written as its {@code @JsonValue}. */

@@ -163,8 +163,9 @@ public final class Jackson2Binding<T> implements JsonBinding<T> {
     for (var properties = ownerSerializer.properties(); properties.hasNext(); ) {
       if (properties.next() instanceof BeanPropertyWriter property
           && property.getName().equals(name)) {
+        // Without a serializer of its own, a single value is written by its runtime class.
         JsonSerializer<?> serializer =
-            property.hasSerializer()
+            property.hasSerializer() || property.getType().getContentType() == null
                 ? property.getSerializer()
                 : provider.findPrimaryPropertySerializer(property.getType(), property);
         JavaType type = property.getType();

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 record Jackson2Types(DeserializationConfig config) {
   TypeDescription describeType(JavaType type) {
     Class<?> rawClass = type.getRawClass();
-    if (type.getContentType() != null && rawClass != byte[].class) {
+    if (type.getContentType() != null && rawClass != byte[].class && rawClass != char[].class) {
       return type.isMapLikeType()
           ? new TypeDescription.MapType(type.getKeyType(), type.getContentType())
           : new TypeDescription.WrapperType(type.getContentType(), !type.isReferenceType());

@@ -173,8 +173,9 @@ public final class Jackson3Binding<T> implements JsonBinding<T> {
     for (var properties = ownerSerializer.properties(); properties.hasNext(); ) {
       if (properties.next() instanceof BeanPropertyWriter property
           && property.getName().equals(name)) {
+        // Without a serializer of its own, a single value is written by its runtime class.
         ValueSerializer<?> serializer =
-            property.hasSerializer()
+            property.hasSerializer() || property.getType().getContentType() == null
                 ? property.getSerializer()
                 : context.findPrimaryPropertySerializer(property.getType(), property);
         JavaType type = property.getType();

@@ -28,7 +28,7 @@ import tools.jackson.databind.util.NameTransformer;
 record Jackson3Types(DeserializationConfig config) {
   TypeDescription describeType(JavaType type) {
     Class<?> rawClass = type.getRawClass();
-    if (type.getContentType() != null && rawClass != byte[].class) {
+    if (type.getContentType() != null && rawClass != byte[].class && rawClass != char[].class) {
       return type.isMapLikeType()
           ? new TypeDescription.MapType(type.getKeyType(), type.getContentType())
           : new TypeDescription.WrapperType(type.getContentType(), !type.isReferenceType());
