@@ -28,6 +28,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [log](log.md): Append checksummed groups to prewritten segments, so that recovery can tell a torn write from damage.
 - [change-types](change-types.md): Deletes that find no row get their own change types, which are decoded now and written once no 0.5.0 mirror is served.
 - [schema-validation](schema-validation.md): A JSON Schema library inside a counted budget, and the check of existing rows on published views.
+- [schema-rule-upgrade](schema-rule-upgrade.md): A schema of 0.6.0 keeps its rules until the upgrade completes, and its rows are then checked again.
 - [expiry](expiry.md): The leader deletes the due rows of an index by the time that a majority's clocks have shown.
 - [leases](leases.md): A lease is attached to a row version in a table beside the engine, its changes are commits, and only the leader has timers.
 - [prefix-catalog](prefix-catalog.md): Keyspaces and schemas live in the engine's catalog, encoded as an index definition that 0.5.0 ignores.
@@ -191,9 +192,11 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-aborted-scan-conflicts-beyond-limit](bug-aborted-scan-conflicts-beyond-limit.md): A limited scan that ended with an exception conflicted with rows beyond its limit.
 - [bug-aborted-scan-leaks-view](bug-aborted-scan-leaks-view.md): A `StoreClient` scan that ended with an exception leaked its view, until the node refused every read of that client.
 - [bug-absent-delete-refused-at-disk-quota](bug-absent-delete-refused-at-disk-quota.md): At the disk quota without headroom, a delete that found no row was refused
+- [bug-absent-nodes-of-earlier-recovery](bug-absent-nodes-of-earlier-recovery.md): Absent nodes of an earlier recovery served its rows.
 - [bug-admin-calls-sent-once](bug-admin-calls-sent-once.md): `vouch` and `verify` failed when a connection closed, and a repeated `member replace` failed after it had taken effect.
 - [bug-array-product-stalls-leader](bug-array-product-stalls-leader.md): Small rows with several indexed arrays stalled the consensus thread and caused repeated leader changes.
 - [bug-async-transaction-yields](bug-async-transaction-yields.md): `transactAsync` on a mirror blocked its caller for up to a second while the event loop was starved.
+- [bug-background-jobs-skip-disk-guards](bug-background-jobs-skip-disk-guards.md): The leader's own jobs filled a disk, or stopped without a trace.
 - [bug-backup-exit-code](bug-backup-exit-code.md): `backup --continuous` exited with 143 after SIGTERM, whether or not its last revision could be restored.
 - [bug-backup-file-with-outdated-revocations](bug-backup-file-with-outdated-revocations.md): `backup FILE` could pair a snapshot with an older list of revoked identities.
 - [bug-backup-of-lost-history](bug-backup-of-lost-history.md): After a `vouch` that lost commits, `revert` undid a revocation and a continuous backup continued the lost history.
@@ -226,9 +229,11 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-close-while-dialing-leaks](bug-close-while-dialing-leaks.md): Closing a client that was still connecting leaked direct memory.
 - [bug-closed-instead-of-timeout](bug-closed-instead-of-timeout.md): A transaction's future could fail with `CLOSED` on an open client when it was cancelled or timed out.
 - [bug-compaction-confirmed-before-applied](bug-compaction-confirmed-before-applied.md): A follower could confirm an etcd `Compact` and then still start a watcher below it, which fits the one failure of `EtcdDifferentialTest`.
+- [bug-compiled-schemas-exhaust-heap](bug-compiled-schemas-exhaust-heap.md): Many large schemas exhausted the heap of every node.
 - [bug-compressed-etcd-requests](bug-compressed-etcd-requests.md): Compressed etcd requests were charged at their size on the wire, so one connection could exhaust a node's heap.
 - [bug-computing-listeners-delay-others](bug-computing-listeners-delay-others.md): Change listeners that computed on every processor delayed the other listeners and made asynchronous calls time out.
 - [bug-count-guard-on-recreated-index](bug-count-guard-on-recreated-index.md): A count guard from a lagging mirror failed with `INDEX_NOT_FOUND` for an index that had been dropped and created again.
+- [bug-covered-damage-discards-log](bug-covered-damage-discards-log.md): A flipped bit that the checkpoint covered cost the rest of the log.
 - [bug-created-index-shares-prefix](bug-created-index-shares-prefix.md): `Transaction.createIndex` kept the caller's key prefix array.
 - [bug-csv-line-number-too-high](bug-csv-line-number-too-high.md): A CSV import printed a resume line that was too high, and the resumed import skipped a row.
 - [bug-cursor-unused-bits](bug-cursor-unused-bits.md): A cursor with a modified last character was accepted.
@@ -259,15 +264,18 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-example-merges-encoded-names](bug-example-merges-encoded-names.md): The example server gave one subject's permission to another.
 - [bug-executor-deadlocks-client](bug-executor-deadlocks-client.md): A bounded, blocking or direct executor deadlocked the client, so futures never timed out and `close()` hung.
 - [bug-expired-leader-certificate](bug-expired-leader-certificate.md): A leader with an expired certificate stayed leader, so no new client could write although a majority had valid certificates.
+- [bug-expired-view-stops-node](bug-expired-view-stops-node.md): A schema change beside a large delete stopped the node.
 - [bug-expiry-keeps-damaged-snapshot](bug-expiry-keeps-damaged-snapshot.md): A continuous backup expired its last good snapshot, kept a damaged one and reported no loss.
 - [bug-failed-export-ends-within-a-row](bug-failed-export-ends-within-a-row.md): An export to standard output whose node died ended with invalid JSON.
 - [bug-failed-index-loses-instant-type](bug-failed-index-loses-instant-type.md): A failed index was listed with strings instead of its instant fields.
+- [bug-failed-schema-blocks-declaration](bug-failed-schema-blocks-declaration.md): After a failed change of a schema, applications could not declare the one in force.
 - [bug-flight-recording-after-signal](bug-flight-recording-after-signal.md): A flight recording of `-XX:StartFlightRecording` was empty after SIGTERM.
 - [bug-floor-after-failed-wait](bug-floor-after-failed-wait.md): Not reproduced: a saved commit might skip the revision floor and keep its window slot if the wait for its mirror failed.
 - [bug-for-each-collects-rows](bug-for-each-collects-rows.md): After a write in the same transaction, `forEach` collected all rows on the heap.
 - [bug-foreign-half-of-endpoints](bug-foreign-half-of-endpoints.md): A client used a foreign cluster if half of its endpoints were foreign and the others were down.
 - [bug-format-with-restored-id](bug-format-with-restored-id.md): `format` accepted the id of a restored cluster, which could then start empty.
 - [bug-former-hosts-supersede-current-disks](bug-former-hosts-supersede-current-disks.md): Running former hosts made intact current disks count as damaged, and the cluster then had no leader.
+- [bug-free-space-estimates-accumulate](bug-free-space-estimates-accumulate.md): Deletes were refused on an almost full disk that had room for them.
 - [bug-full-disk-after-restart](bug-full-disk-after-restart.md): Nodes that exited with a full disk stayed full after a restart
 - [bug-full-session-table-blocks-resolution](bug-full-session-table-blocks-resolution.md): An id without an outcome could not be resolved while the session table or its session was full.
 - [bug-get-changes-shares-arrays](bug-get-changes-shares-arrays.md): Repeated calls of `CommitEvent.getChanges` returned the same byte arrays.
@@ -307,9 +315,11 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-list-indexes-not-validated](bug-list-indexes-not-validated.md): A transaction that listed the indexes, or caught a query's failure, committed although the indexes had changed.
 - [bug-listed-indexes-share-arrays](bug-listed-indexes-share-arrays.md): `listIndexes()` on a mirror returned the arrays of the mirror's own catalog.
 - [bug-listener-outlives-mirror](bug-listener-outlives-mirror.md): A listener received its backlog after `Mirror.close()`.
+- [bug-log-indexes-of-lost-history](bug-log-indexes-of-lost-history.md): Log indexes of a lost history hid later compactions and revocations.
 - [bug-many-unknown-outcomes-expire](bug-many-unknown-outcomes-expire.md): A client's oldest unknown outcomes expired early once it had more than 262,144.
 - [bug-merge-alters-ignored-data](bug-merge-alters-ignored-data.md): A merge moved skipped array elements to the end, and gave a replacement object the read-only member of its predecessor.
 - [bug-missing-checkpoint-cause](bug-missing-checkpoint-cause.md): `backup` and `compact` did not name a node's full disk as the cause of their failure.
+- [bug-monitoring-after-recover](bug-monitoring-after-recover.md): `recover` stopped a node with invalid TLS files, and emptied the status page.
 - [bug-moving-ranges-stall-hot-key](bug-moving-ranges-stall-hot-key.md): Slow readers of ranges with moving bounds stalled a hot key for two thirds of the time.
 - [bug-no-headroom-at-default-disk-quota](bug-no-headroom-at-default-disk-quota.md): At the default disk quota there was no headroom, so the documented revocation was refused
 - [bug-number-expires-row](bug-number-expires-row.md): A row with `"expiresAt": -1.0` was saved and then deleted at once.
@@ -334,12 +344,16 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-read-burst-not-retryable](bug-read-burst-not-retryable.md): A burst of reads on a `StoreClient` failed with the non-retryable `LIMIT_EXCEEDED`.
 - [bug-read-error-stops-start](bug-read-error-stops-start.md): Open: a read error in a checkpoint, log segment or state file stops every start of the node.
 - [bug-read-goes-back-after-rejection](bug-read-goes-back-after-rejection.md): A read went back after a rejection.
+- [bug-recover-ignores-replica](bug-recover-ignores-replica.md): `recover` ignored a replica that had every commit.
+- [bug-recover-refuses-lagging-node](bug-recover-refuses-lagging-node.md): `recover` called a lagging disk another copy of the cluster.
+- [bug-recreated-keyspace-never-ready](bug-recreated-keyspace-never-ready.md): A recreated keyspace never became ready.
 - [bug-refusal-after-first-commit](bug-refusal-after-first-commit.md): An etcd call that had committed was reported as not applied.
 - [bug-reinstate-with-silent-node](bug-reinstate-with-silent-node.md): Not reproduced: `identity reinstate` was suspected to fail on every attempt while one node is silent.
 - [bug-renewal-of-copied-certificate](bug-renewal-of-copied-certificate.md): `certs renew` wrote an admin key into the directory of a reader that held a copy of the admin's public certificate.
 - [bug-renumbering-merges-revisions](bug-renumbering-merges-revisions.md): Three clients held one lock after a `recover` that lost nothing.
 - [bug-repeated-increments-too-large](bug-repeated-increments-too-large.md): Open: a transaction with 1,100 increments of one 15 KB row fails with `COMMIT_TOO_LARGE`.
 - [bug-resolve-inside-body](bug-resolve-inside-body.md): `resolveCommit` and `waitForPropagation` worked inside a transaction body.
+- [bug-restarted-mirror-serves-deleted-row](bug-restarted-mirror-serves-deleted-row.md): A restarted mirror served a row whose deletion was in its cache.
 - [bug-restore-confirms-omitted-revision](bug-restore-confirms-omitted-revision.md): After a restore, a barrier or minimum revision confirmed a commit that the backup lacked.
 - [bug-restore-of-revoked-node](bug-restore-of-revoked-node.md): A restored cluster never started if a founding node had a revoked name, and `ready` named a false cause.
 - [bug-restore-of-unlisted-snapshot](bug-restore-of-unlisted-snapshot.md): `restore` of a snapshot that the catalog beside it did not list restored other rows.
@@ -357,6 +371,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-revocation-missing-from-backup](bug-revocation-missing-from-backup.md): A continuous backup could hold a commit but lack the identity revocation before it.
 - [bug-revoke-member-identity](bug-revoke-member-identity.md): `identity revoke` accepted the identity of a voter that was down, which then could not rejoin.
 - [bug-scan-conflicts-with-prefix-deletion](bug-scan-conflicts-with-prefix-deletion.md): A transaction that scanned from the first key conflicted with every prefix deletion.
+- [bug-schema-accepts-invalid-rows](bug-schema-accepts-invalid-rows.md): A schema accepted rows that its patterns or formats forbid.
 - [bug-server-early-signal](bug-server-early-signal.md): `server` exited with 1 and `CLOSED` on a SIGTERM while it parsed its options.
 - [bug-session-outcomes-unbounded](bug-session-outcomes-unbounded.md): The outcomes of closed clients grew until no node could download a checkpoint, and then until every checkpoint failed and filled the disk.
 - [bug-set-removal-misses-element](bug-set-removal-misses-element.md): `removeFromSet` succeeded and the element stayed.
@@ -372,6 +387,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-stop-checks-refuse-moved-leader](bug-stop-checks-refuse-moved-leader.md): `safe-to-stop` and `member remove` refused a healthy leader that had moved to a new endpoint.
 - [bug-stop-with-stalled-disk](bug-stop-with-stalled-disk.md): A node with a stalled disk never exited after SIGTERM.
 - [bug-stopped-voters-keep-disk-quota](bug-stopped-voters-keep-disk-quota.md): Two voters that stopped at the disk quota blocked all inserts, even into an empty store
+- [bug-stream-keeps-replaced-certificate](bug-stream-keeps-replaced-certificate.md): A stream kept the rights of a replaced certificate.
 - [bug-timed-out-id-expires](bug-timed-out-id-expires.md): An id that `orTimeout` reported as unknown resolved to `OUTCOME_EXPIRED` within minutes instead of 24 hours.
 - [bug-token-of-deposed-leader](bug-token-of-deposed-leader.md): A deposed leader's token let an etcd write commit 30 s late.
 - [bug-transaction-start-error-loses-id](bug-transaction-start-error-loses-id.md): If the start of a bulk commit threw an `OutOfMemoryError`, `getUnresolvedTransactionIds()` omitted a commit that could still be saved.
@@ -380,6 +396,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-tutorial-revocation-at-quota](bug-tutorial-revocation-at-quota.md): The tutorial's `revokeUser` failed at a quota.
 - [bug-two-clusters-with-one-id](bug-two-clusters-with-one-id.md): Copies of the data directories formed a second cluster with the same id, and one of its disks stopped the original.
 - [bug-two-common-names](bug-two-common-names.md): A certificate with the subject `CN=alice,CN=Users,...` got the name `Users`, so revoking `alice` had no effect.
+- [bug-typed-tables-guess](bug-typed-tables-guess.md): Typed tables passed what they could not check.
 - [bug-uncommitted-id-expires-early](bug-uncommitted-id-expires-early.md): Open: an uncommitted id can resolve to `OUTCOME_EXPIRED` although its history is retained, if its session is older than the log.
 - [bug-untrue-command-results](bug-untrue-command-results.md): Some commands printed untrue messages or exit codes.
 - [bug-upgrade-reinstates-identity](bug-upgrade-reinstates-identity.md): The upgrade reinstated a revoked certificate that has several common names.
@@ -388,3 +405,4 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-watch-continues-after-replaced-commit](bug-watch-continues-after-replaced-commit.md): `watch` continued after a `vouch` had replaced a commit that it had printed.
 - [bug-weakened-tests](bug-weakened-tests.md): Three tests had become weaker than the checks that they replaced.
 - [bug-window-exceeds-timeout](bug-window-exceeds-timeout.md): A client whose send window held more than the system completed in a few seconds committed almost nothing, and got `OUTCOME_UNKNOWN` and `NO_QUORUM`.
+- [bug-writes-skip-retry-locks](bug-writes-skip-retry-locks.md): Expiries and etcd writes could starve a transaction that read a range.

@@ -1,12 +1,16 @@
-package io.revmirror.protocol.read;
+package io.revmirror.protocol.cluster;
 
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
-import io.revmirror.protocol.cluster.ForwardedPayload;
-import io.revmirror.protocol.cluster.Welcome;
 import io.revmirror.protocol.commit.Committed;
+import io.revmirror.protocol.read.CountReply;
+import io.revmirror.protocol.read.DelayProbe;
+import io.revmirror.protocol.read.GetReply;
+import io.revmirror.protocol.read.MultiGetReply;
+import io.revmirror.protocol.read.ProbeReply;
+import io.revmirror.protocol.read.ScanReply;
 import io.revmirror.protocol.stream.FetchReply;
 
 /**
