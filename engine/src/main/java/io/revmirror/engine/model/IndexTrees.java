@@ -14,6 +14,12 @@ public final class IndexTrees {
   private static final int NULL_TREE_FLAG = 1 << 27;
   private static final int NON_NULL_FLAG = 1 << 26;
 
+  /**
+   * No index is created with a higher id, which would soon reach the flags. The rest of the ids is
+   * for the rebuilds that the store starts by itself.
+   */
+  public static final int MAX_CREATED_INDEX_ID = NON_NULL_FLAG - (1 << 20);
+
   private IndexTrees() {}
 
   public static int getNullTreeId(int indexId) {

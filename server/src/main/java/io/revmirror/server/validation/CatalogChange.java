@@ -74,6 +74,12 @@ public record CatalogChange(
           "cannot create index %s: the limit is %d indexes"
               .formatted(spec.name(), Limits.MAX_INDEX_COUNT));
     }
+    if (catalog.nextIndexId() > IndexTrees.MAX_CREATED_INDEX_ID) {
+      throw new CommitException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "cannot create index %s: the store has used all %d index ids"
+              .formatted(spec.name(), IndexTrees.MAX_CREATED_INDEX_ID));
+    }
     return new CatalogChange(
         existing, IndexDefinition.ofBuilding(catalog.nextIndexId(), spec, spec.keyPrefix()));
   }

@@ -3,17 +3,22 @@ package io.revmirror.server.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.engine.ExpectedFailure;
+import io.revmirror.engine.batch.ChangeBatchBuilder;
 import io.revmirror.engine.model.FieldType;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.engine.model.IndexTrees;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.Limits;
+import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.commit.Guard;
 import io.revmirror.protocol.commit.Write;
+import io.revmirror.server.state.BatchMark;
+import io.revmirror.server.state.BatchMetadata;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -44,6 +49,31 @@ class InvalidCommitTest {
         .putRow("a", value)
         .putRow("b", value)
         .expectFailure(ErrorCode.COMMIT_TOO_LARGE);
+  }
+
+  /** Ids are never reused, and share an {@code int} with the flags of {@link IndexTrees}. */
+  @Test
+  void refusesAnIndexOnceTheIdsAreExhausted() {
+    IndexSpec spec = IndexSpec.of("last", "e/", IndexField.ofJson("/name"));
+    int lastId = IndexTrees.MAX_CREATED_INDEX_ID;
+    ChangeBatchBuilder builder =
+        new ChangeBatchBuilder(leader.getView().getRevision(), leader.getView().getHistoryHash());
+    builder.beginCommit(TransactionId.NONE);
+    builder.putIndex(IndexDefinition.ofBuilding(lastId - 1, spec, spec.keyPrefix()));
+    builder.endCommit().beginCommit(TransactionId.NONE);
+    builder.dropIndex(lastId - 1);
+    long clockMillis = BatchMetadata.decode(leader.getLastBatch()).clockMillis();
+    leader.inheritBatch(
+        builder
+            .endCommit()
+            .build(
+                new BatchMetadata(clockMillis, BatchMark.NONE, 0, List.of()).encode(new byte[0])));
+
+    assertThat(session.createIndex(spec).id()).isEqualTo(lastId);
+    session
+        .beginTransaction()
+        .addWrite(new Write.CreateIndex(IndexSpec.of("next", "f/", IndexField.ofJson("/name"))))
+        .expectFailure(ErrorCode.LIMIT_EXCEEDED);
   }
 
   @Test
