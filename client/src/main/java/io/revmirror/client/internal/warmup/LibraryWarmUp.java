@@ -2,6 +2,7 @@ package io.revmirror.client.internal.warmup;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
@@ -38,6 +39,9 @@ public final class LibraryWarmUp implements AutoCloseable {
 
   /** The load holds a few MiB, which a smaller heap may not have to spare. */
   private static final long MIN_HEAP_BYTES = 100 << 20;
+
+  /** It exceeds the connect timeout of the load, which is its longest step. */
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(15);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(LibraryWarmUp.class);
 
@@ -77,7 +81,9 @@ public final class LibraryWarmUp implements AutoCloseable {
     isCanceled = true;
     LockSupport.unpark(thread);
     try {
-      thread.join();
+      if (!thread.join(CLOSE_TIMEOUT)) {
+        LOGGER.warn("{} is still running {} after close", thread.getName(), CLOSE_TIMEOUT);
+      }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

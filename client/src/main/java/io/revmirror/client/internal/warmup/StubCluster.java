@@ -38,6 +38,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,10 +54,11 @@ final class StubCluster implements AutoCloseable {
   private static final long STREAM_STALL_NANOS = MILLISECONDS.toNanos(8);
 
   private static final long ELECTION_NANOS = MILLISECONDS.toNanos(100);
+  private static final long CLOSE_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
   private static final int WINDOW_SIZE = 24;
 
-  private final Environment environment = SystemEnvironment.create(null);
-  private final EventLoop loop = environment.createEventLoop("revmirror-warm-up-store");
+  private final Environment environment;
+  private final EventLoop loop;
   private final UUID clusterId = UUID.randomUUID();
   private final String clientName = "warm-up-" + UUID.randomUUID();
   private final List<Member> members = new CopyOnWriteArrayList<>();
@@ -70,10 +72,23 @@ final class StubCluster implements AutoCloseable {
   private long deliveryCount;
   private boolean isDeliveryScheduled;
 
-  private StubCluster() {}
+  static {
+    // Resolving the classes that close() names would allocate while the heap is full.
+    var _ = List.of(OutOfMemoryError.class, LockSupport.class);
+  }
+
+  private StubCluster(Environment environment) {
+    this.environment = environment;
+    loop = environment.createEventLoop("revmirror-warm-up-store");
+  }
 
   static StubCluster start() {
-    StubCluster cluster = new StubCluster();
+    return start(SystemEnvironment.create(null));
+  }
+
+  /** The result owns {@code environment}. */
+  static StubCluster start(Environment environment) {
+    StubCluster cluster = new StubCluster(environment);
     try {
       for (int nodeId = 1; nodeId <= NODE_COUNT; nodeId++) {
         cluster.startNode(nodeId);
@@ -120,7 +135,15 @@ final class StubCluster implements AutoCloseable {
 
   @Override
   public void close() {
-    environment.close();
+    // A warm-up often ends because the heap is full, and closing allocates too.
+    while (true) {
+      try {
+        environment.close();
+        return;
+      } catch (OutOfMemoryError _) {
+        LockSupport.parkNanos(CLOSE_RETRY_DELAY_NANOS);
+      }
+    }
   }
 
   private void startNode(int nodeId) {

@@ -1,6 +1,7 @@
 package io.revmirror.client.internal.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.revmirror.protocol.cluster.Hello;
@@ -8,13 +9,36 @@ import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.rpc.RpcListener;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.SystemEnvironment;
+import java.lang.reflect.Proxy;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(120)
 class WarmUpLoadTest {
   /** A change of the protocol that the stub lacks would otherwise disable the warm-up silently. */
+  @Test
+  void stubClusterRepeatsACloseThatRunsOutOfMemory() {
+    AtomicInteger closeCount = new AtomicInteger();
+    Environment delegate = SystemEnvironment.create(null);
+    Environment environment =
+        (Environment)
+            Proxy.newProxyInstance(
+                Environment.class.getClassLoader(),
+                new Class<?>[] {Environment.class},
+                (_, method, arguments) -> {
+                  if (method.getName().equals("close") && closeCount.incrementAndGet() == 1) {
+                    throw new OutOfMemoryError("injected");
+                  }
+                  return method.invoke(delegate, arguments);
+                });
+
+    assertThatNoException().isThrownBy(StubCluster.start(environment)::close);
+
+    assertThat(closeCount).hasValue(2);
+  }
+
   @Test
   void commitsAndConflictsContinueAfterEachNodeHasFailed() {
     try (WarmUpLoad load = WarmUpLoad.start()) {
