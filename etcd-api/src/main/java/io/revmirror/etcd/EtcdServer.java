@@ -32,6 +32,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Serves the etcd v3 gRPC API of one node, under the access rules of its main port: mutual TLS, or
@@ -43,6 +45,8 @@ public final class EtcdServer implements AutoCloseable {
   private static final int MAX_CONNECTION_COUNT = 16_384;
   private static final int CALL_OVERHEAD_BYTES = 2 << 10;
   private static final int MAX_REQUEST_BYTES = Limits.MAX_COMMIT_BYTES;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(EtcdServer.class);
 
   private final Http2Transport transport;
 
@@ -116,6 +120,7 @@ public final class EtcdServer implements AutoCloseable {
     EtcdServer etcd = new EtcdServer(builder, store, environment, tls);
     try {
       etcd.server.start();
+      var _ = store.getRemoval().thenRunAsync(etcd::stopServing, etcd.readers);
       return etcd;
     } catch (IOException e) {
       etcd.close();
@@ -129,6 +134,14 @@ public final class EtcdServer implements AutoCloseable {
 
   public int getPort() {
     return server.getPort();
+  }
+
+  /**
+   * etcd clients move to another endpoint only when theirs closes, as a removed etcd member does.
+   */
+  private void stopServing() {
+    LOGGER.warn("This node was removed from the cluster, and has closed its etcd port; stop it");
+    server.shutdownNow();
   }
 
   /** Cancels the calls in progress. */

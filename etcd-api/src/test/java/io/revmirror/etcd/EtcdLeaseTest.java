@@ -1,5 +1,6 @@
 package io.revmirror.etcd;
 
+import static io.grpc.ConnectivityState.TRANSIENT_FAILURE;
 import static io.revmirror.etcd.EtcdConnection.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -22,15 +23,20 @@ import io.revmirror.etcd.api.LockGrpc;
 import io.revmirror.etcd.api.LockRequest;
 import io.revmirror.etcd.api.PutRequest;
 import io.revmirror.etcd.api.RangeRequest;
+import io.revmirror.etcd.api.UnlockRequest;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.server.service.StoreService;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EtcdLeaseTest extends ThreeNodeFixture {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
@@ -85,6 +91,65 @@ class EtcdLeaseTest extends ThreeNodeFixture {
       reply.complete(EncodedTxnResponse.newBuilder().setSucceeded(true).build().toByteArray());
 
       assertThatThrownBy(lock::get).hasMessageContaining("possibly due to previous leader failure");
+    }
+  }
+
+  @Test
+  void canceledLockCallLeavesTheKeyToItsRepetition() throws Exception {
+    LockGrpc.LockFutureStub locks = LockGrpc.newFutureStub(etcd.getChannel());
+    LockRequest.Builder request = LockRequest.newBuilder().setName(toBytes("locks/job"));
+    LockRequest holderRequest = request.setLease(grantLease(600)).build();
+    LockRequest waiterRequest = request.setLease(grantLease(600)).build();
+    var holderKey = locks.lock(holderRequest).get().getKey();
+    var canceled = locks.lock(waiterRequest);
+    waitForLockVersions(1, 1);
+    var repeated = locks.lock(waiterRequest);
+    var last = locks.lock(request.setLease(grantLease(600)).build());
+    waitForLockVersions(1, 2, 1);
+
+    canceled.cancel(true);
+    last.cancel(true);
+    waitForLockVersions(1, 2);
+
+    assertThat(locks.lock(holderRequest)).succeedsWithin(TIMEOUT);
+    waitForLockVersions(1, 2);
+    assertThat(repeated).isNotDone();
+    locks.unlock(UnlockRequest.newBuilder().setKey(holderKey).build()).get();
+    assertThat(repeated).succeedsWithin(TIMEOUT);
+  }
+
+  /** The versions are those of the keys in the order of their creation. */
+  private void waitForLockVersions(long... expectedVersions) {
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () ->
+                Arrays.equals(
+                    readRows(etcd).stream()
+                        .sorted(Comparator.comparingLong(KeyValue::getCreateRevision))
+                        .mapToLong(KeyValue::getVersion)
+                        .toArray(),
+                    expectedVersions));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void removedNodeEndsItsWaitingCallsAndRefusesConnections(boolean isLeader) throws Exception {
+    LockRequest.Builder request = LockRequest.newBuilder().setName(toBytes("locks/job"));
+    LockGrpc.newBlockingStub(etcd.getChannel()).lock(request.setLease(grantLease(600)).build());
+    int nodeId = isLeader ? cluster.getStore().waitUntilReady() : cluster.getFollowerId();
+    try (EtcdConnection removed = new EtcdConnection(cluster.getAddress(nodeId));
+        AdminClient admin = AdminClient.create(cluster.getStore().getEndpoints(), null)) {
+      var waiter =
+          LockGrpc.newFutureStub(removed.getChannel())
+              .lock(request.setLease(grantLease(600)).build());
+      waitForLockVersions(1, 1);
+
+      admin.removeMember(nodeId, TIMEOUT).join();
+
+      await().atMost(TIMEOUT).until(waiter::isDone);
+      assertThatThrownBy(waiter::get).hasMessageContaining("UNAVAILABLE");
+      await().atMost(TIMEOUT).until(() -> removed.getChannel().getState(true) == TRANSIENT_FAILURE);
     }
   }
 

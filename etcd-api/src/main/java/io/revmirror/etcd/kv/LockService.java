@@ -119,22 +119,67 @@ final class LockService extends LockGrpc.LockImplBase {
           .setCountOnly(true);
       creation.addSuccessBuilder().getRequestPutBuilder().setKey(key).setLease(leaseId);
       creation.addFailureBuilder().getRequestRangeBuilder().setKey(key);
-      return transactionRunner
-          .apply(creation.build())
+      return enterQueue(transactionRunner.apply(creation.build()), creation.build());
+    }
+
+    private CompletableFuture<LockResponse> enterQueue(
+        CompletableFuture<TxnResponse> creationReply, TxnRequest creation) {
+      return creationReply.thenCompose(
+          reply -> {
+            long revision = reply.getHeader().getRevision();
+            return reply.getSucceeded()
+                ? waitInQueue(revision, revision)
+                : takeOverKey(reply.getResponses(0).getResponseRange().getKvs(0), creation);
+          });
+    }
+
+    /**
+     * Continues the wait of an earlier call with this lease. Putting the key again keeps its
+     * position, and makes that call's {@link #leaveQueue} fail, however late it arrives. The key of
+     * a holder stays unchanged, because its writes may be guarded by the mod revision.
+     */
+    private CompletableFuture<LockResponse> takeOverKey(KeyValue existing, TxnRequest creation) {
+      long createRevision = existing.getCreateRevision();
+      TxnRequest.Builder put = createUnlessFirst(createRevision);
+      put.addFailureBuilder().getRequestPutBuilder().setKey(key).setLease(leaseId);
+      TxnRequest.Builder takeover =
+          TxnRequest.newBuilder()
+              .addCompare(createComparison(key, Compare.CompareResult.EQUAL, createRevision))
+              .addSuccess(RequestOp.newBuilder().setRequestTxn(put));
+      return runTransaction(takeover.build())
           .thenCompose(
               reply -> {
-                long createRevision =
-                    reply.getSucceeded()
-                        ? reply.getHeader().getRevision()
-                        : reply.getResponses(0).getResponseRange().getKvs(0).getCreateRevision();
-                return waitForTurn(createRevision)
-                    .whenComplete(
-                        (_, error) -> {
-                          if (error != null) {
-                            leaveQueue(createRevision);
-                          }
-                        });
+                if (!reply.getSucceeded()) {
+                  return enterQueue(runTransaction(creation), creation);
+                }
+                boolean isFirst = reply.getResponses(0).getResponseTxn().getSucceeded();
+                return waitInQueue(
+                    createRevision,
+                    isFirst ? existing.getModRevision() : reply.getHeader().getRevision());
               });
+    }
+
+    private CompletableFuture<LockResponse> waitInQueue(long createRevision, long modRevision) {
+      return waitForTurn(createRevision)
+          .whenComplete(
+              (_, error) -> {
+                if (error != null) {
+                  leaveQueue(createRevision, modRevision);
+                }
+              });
+    }
+
+    private CompletableFuture<TxnResponse> runTransaction(TxnRequest request) {
+      return CompletableFuture.completedFuture(request)
+          .thenComposeAsync(transactionRunner, context.fixedContextExecutor(Runnable::run));
+    }
+
+    /** Returns a transaction that takes its failure branch if an earlier contender exists. */
+    private TxnRequest.Builder createUnlessFirst(long createRevision) {
+      return TxnRequest.newBuilder()
+          .addCompare(
+              createComparison(prefix, Compare.CompareResult.GREATER, createRevision - 1)
+                  .setRangeEnd(prefixEnd));
     }
 
     private CompletableFuture<LockResponse> waitForTurn(long createRevision) {
@@ -150,8 +195,7 @@ final class LockService extends LockGrpc.LockImplBase {
           .setSortOrder(RangeRequest.SortOrder.DESCEND)
           .setKeysOnly(true)
           .setLimit(1);
-      return CompletableFuture.completedFuture(read.build())
-          .thenComposeAsync(transactionRunner, context.fixedContextExecutor(Runnable::run))
+      return runTransaction(read.build())
           .thenCompose(
               reply -> {
                 EtcdErrors.requireCondition(reply.getSucceeded(), KEY_LOST);
@@ -169,19 +213,21 @@ final class LockService extends LockGrpc.LockImplBase {
     }
 
     /**
-     * Deletes the key, unless it holds the lock: a repeated call with the same lease may have been
-     * told so. This write therefore needs no deadline. If it fails, the key ends with its lease.
+     * Deletes the key, unless a repeated call with the same lease has taken it over, or it holds
+     * the lock: such a call may have been told so. This write therefore needs no deadline. If it
+     * fails, the key ends with its lease.
      */
-    private void leaveQueue(long createRevision) {
+    private void leaveQueue(long createRevision, long modRevision) {
       TxnRequest.Builder deletion =
           TxnRequest.newBuilder()
-              .addCompare(createComparison(key, Compare.CompareResult.EQUAL, createRevision))
+              .addCompare(
+                  Compare.newBuilder()
+                      .setKey(key)
+                      .setTarget(Compare.CompareTarget.MOD)
+                      .setModRevision(modRevision))
               .addSuccess(createDeletion(key));
       TxnRequest.Builder unlessFirst =
-          TxnRequest.newBuilder()
-              .addCompare(
-                  createComparison(prefix, Compare.CompareResult.GREATER, createRevision - 1)
-                      .setRangeEnd(prefixEnd))
+          createUnlessFirst(createRevision)
               .addFailure(RequestOp.newBuilder().setRequestTxn(deletion));
       var _ = leader.queryLeader(caller.createLeaderRequest().setTxn(unlessFirst).build());
     }

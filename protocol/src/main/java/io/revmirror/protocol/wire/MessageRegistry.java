@@ -34,6 +34,7 @@ import io.revmirror.protocol.cluster.PeerClock;
 import io.revmirror.protocol.cluster.PeerHeartbeat;
 import io.revmirror.protocol.cluster.PeerPing;
 import io.revmirror.protocol.cluster.PeerPong;
+import io.revmirror.protocol.cluster.PeerRemoved;
 import io.revmirror.protocol.cluster.PeerState;
 import io.revmirror.protocol.cluster.QuotaDetails;
 import io.revmirror.protocol.cluster.QuotaStatus;
@@ -122,6 +123,7 @@ final class MessageRegistry {
           new MessageType<>(22, LinkProbe.class, LinkProbe::readFrom),
           new MessageType<>(23, LinkProbeReply.class, LinkProbeReply::readFrom),
           new MessageType<>(25, RevokedIdentities.class, RevokedIdentities::readFrom),
+          new MessageType<>(26, PeerRemoved.class, _ -> new PeerRemoved()),
           new MessageType<>(27, PeerClock.class, PeerClock::readFrom),
           new MessageType<>(28, QuotaDetails.class, QuotaDetails::readFrom),
           new MessageType<>(29, FoundingProposal.class, FoundingProposal::readFrom),

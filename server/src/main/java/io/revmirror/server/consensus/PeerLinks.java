@@ -10,6 +10,7 @@ import io.revmirror.protocol.cluster.Member;
 import io.revmirror.protocol.cluster.PeerClock;
 import io.revmirror.protocol.cluster.PeerHeartbeat;
 import io.revmirror.protocol.cluster.PeerPing;
+import io.revmirror.protocol.cluster.PeerRemoved;
 import io.revmirror.protocol.cluster.PeerState;
 import io.revmirror.protocol.cluster.QuotaDetails;
 import io.revmirror.protocol.cluster.QuotaStatus;
@@ -30,6 +31,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +56,7 @@ final class PeerLinks implements PeerConnection.Listener {
   private final SortedMap<Integer, Endpoint> logEndpointsByNode = new TreeMap<>();
 
   private final MajorityClock majorityClock = new MajorityClock();
+  private final CompletableFuture<Boolean> removal = new CompletableFuture<>();
   private boolean hasEndpointChanged;
   private Consumer<Endpoint> foreignPeerListener = _ -> {};
 
@@ -103,6 +106,11 @@ final class PeerLinks implements PeerConnection.Listener {
         getOrCreateLink(member.id()).markEndpointAsOwn();
       }
     }
+  }
+
+  /** Completes on the core loop once a peer reports that this node was removed. Thread-safe. */
+  CompletableFuture<?> getRemoval() {
+    return removal.copy();
   }
 
   /** Returns whether a peer has moved since {@link #updateMembers}. */
@@ -279,6 +287,7 @@ final class PeerLinks implements PeerConnection.Listener {
                 () -> raft.checkLineage(peerId, lastPosition, state.recipientIncarnation()));
         drainScheduler.run();
       }
+      case PeerRemoved _ -> removal.complete(true);
       case PeerPing ping -> placement.onPing(peerId, ping);
       case PeerHeartbeat heartbeat -> digestMonitor.onHeartbeat(peerId, heartbeat);
       case PeerClock clock ->
@@ -329,6 +338,10 @@ final class PeerLinks implements PeerConnection.Listener {
     quotaMonitor.createDetails().ifPresent(connection::sendMessage);
     connection.sendMessage(quotaMonitor.createStatus());
     connection.sendMessage(new PeerClock(context.environment().currentTimeMillis()));
+    if (raft.getMembership().removedIds().contains(connection.getPeerId())
+        && connection.getWireVersion().isAtLeast(WireVersion.V0_7_0)) {
+      connection.sendMessage(new PeerRemoved());
+    }
   }
 
   private PeerLink getOrCreateLink(int peerId) {

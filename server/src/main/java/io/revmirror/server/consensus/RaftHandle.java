@@ -13,6 +13,7 @@ import io.revmirror.server.snapshot.SnapshotService;
 import io.revmirror.server.stream.ChangeFeed;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
@@ -54,6 +55,11 @@ public final class RaftHandle {
   /** Moves a connection from a peer to the core loop. Called from its {@code onMessage}. */
   public void acceptPeer(int peerId, Connection connection) {
     peers.acceptConnection(peerId, connection);
+  }
+
+  /** Completes on the core loop once this node has learned of its removal from the cluster. */
+  public CompletableFuture<?> getRemoval() {
+    return peers.getRemoval();
   }
 
   public NodeContext getContext() {

@@ -105,6 +105,11 @@ public final class StoreService {
     return raft.getTopology();
   }
 
+  /** See {@link RaftHandle#getRemoval}. */
+  public CompletableFuture<?> getRemoval() {
+    return raft.getRemoval();
+  }
+
   public CompletableFuture<NodeStatus> getStatus() {
     return admin.getStatus();
   }
