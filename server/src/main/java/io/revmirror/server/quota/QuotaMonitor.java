@@ -124,7 +124,11 @@ public final class QuotaMonitor {
     storage.setRetainedShare(engineSupplier.get().getRetainedShare());
     QuotaStatus status = createStatus();
     onReport(nodeId, status);
-    isCheckpointOverdue = storage.checkOverdueCheckpoint();
+    // Only deletes can make such a checkpoint fit, and the leader bounds them by the free space.
+    boolean lacksCheckpointSpace =
+        storage.getCheckpointFailureCount() > 0
+            && QuotaRules.isAlmostFull(status, quotas.availableDiskBytes());
+    isCheckpointOverdue = storage.checkOverdueCheckpoint() && !lacksCheckpointSpace;
     detailsByNode.put(nodeId, createDetails(List.of()));
     reports.keySet().removeIf(id -> !membership.isVoter(id));
     memoryQuotas.retainVoters(membership);

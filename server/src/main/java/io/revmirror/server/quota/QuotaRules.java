@@ -134,6 +134,10 @@ final class QuotaRules {
     return Math.max(0, availableDiskBytes * 5 / 2 - occupiedBytes);
   }
 
+  static boolean isAlmostFull(QuotaStatus status, long availableDiskBytes) {
+    return status.diskUsedBytes() >= ALMOST_FULL_QUOTA_RATIO * availableDiskBytes;
+  }
+
   static long getAvailableBytes(@Nullable QuotaDetails details) {
     return details == null ? 0 : details.availableDiskBytes();
   }
@@ -156,7 +160,7 @@ final class QuotaRules {
   }
 
   private static long findLogSpaceIfAlmostFull(QuotaStatus status, QuotaDetails details) {
-    if (status.diskUsedBytes() < ALMOST_FULL_QUOTA_RATIO * details.availableDiskBytes()) {
+    if (!isAlmostFull(status, details.availableDiskBytes())) {
       return Long.MAX_VALUE;
     }
     return requireNonNullElse(

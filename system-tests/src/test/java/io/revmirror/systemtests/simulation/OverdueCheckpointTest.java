@@ -107,6 +107,22 @@ class OverdueCheckpointTest {
   }
 
   @Test
+  void deletesThatFitDoNotWaitForACheckpointThatDoesNot() {
+    List<List<byte[]>> batches = insertKeyBatches(25);
+    limitFreeSpaceOfLargeLog(6 << 20);
+    fleet.runInterval(5);
+
+    List<Optional<ErrorCode>> results =
+        batches.stream()
+            .flatMap(List::stream)
+            .gather(Gatherers.windowFixed(50))
+            .map(this::deleteRows)
+            .toList();
+
+    assertThat(results).containsOnly(Optional.empty());
+  }
+
+  @Test
   void bulkDeleteThatNeedsHalfOfTheLastFreeSpaceSucceeds() {
     List<List<byte[]>> batches = insertKeyBatches(30);
     limitFreeSpaceOfLargeLog(6 << 20);
