@@ -28,6 +28,8 @@ The same mistake was possible in three other places:
 | Create revisions from the skipped range | `readAtLeast` refuses those as lost |
 
 **Cost.** A renumbering has as many commits as its tail. The rows are sorted in 32 MiB of heap, about 200,000 commits of one short key; a longer tail takes one scan of the rows for each such part.
+With a tail of a million imported rows in 6,370 commits, which needs two scans, `recover` took 5.3, 6.9 and 6.9 s, and 5.5, 4.6 and 5.1 s on 0.6.0.
+Those runs alternated, with two nodes and the command on 4 cores of a machine with a load average of 33 to 45.
 
 **Limits.** The rows of a commit that no longer fits 8 MiB get two consecutive mod revisions. 0.5.0 accepted commits after a `vouch` before it renumbered, so the rows of such a tail keep their order but follow those commits.
 The Java API and unsorted ranges can read the state between two batches of a renumbering above 512 KiB.

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -55,6 +56,23 @@ class TailRowsTest {
     assertThat(listRevisionRanks()).isEqualTo(expectedRanks);
     assertThat(listRevisions()).noneMatch(value -> SkippedRange.requiresRenumbering(value, ranges));
     assertThat(listRevisions()).allMatch(commitRevisions::contains);
+  }
+
+  @Test
+  void commitAboveTheSizeLimitIsSplitAndPrecedesTheNext() {
+    commitChanges(
+        builder -> {
+          for (int index = 0; index < 10; index++) {
+            builder.putRow(Keys.fromString("large" + index), new byte[1_000_000], 2, 1);
+          }
+        });
+    commitChanges(builder -> builder.putRow(Keys.fromString("a"), new byte[1], 3, 1));
+    ranges.add(SkippedRange.ofRecovery(1, 3, 100, true));
+    applyCommit(createBuilder().skipToRevision(100), _ -> {});
+
+    assertThat(renumberRows(new Random(1), 10)).isTrue();
+
+    assertThat(listRevisions()).startsWith(102L, 103L, 101L, 101L).endsWith(101L, 102L);
   }
 
   private void putRandomRows(ChangeBatchBuilder builder, Random random) {

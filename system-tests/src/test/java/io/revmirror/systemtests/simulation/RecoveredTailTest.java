@@ -233,14 +233,7 @@ class RecoveredTailTest extends RecoveryFixture {
           nodeId, _ -> new Quotas(1 << 20, Quotas.UNLIMITED_BYTES, Quotas.UNLIMITED_BYTES));
     }
     CompletableFuture<RecoveryReport> recovery = startRecovery(admin, List.of());
-    waitForResult(fleet.getNode(leaderId).getRestart());
-    StoreService source = waitForResult(fleet.getNode(leaderId).getService());
-    fleet.scheduler.runUntil(
-        () ->
-            !source.getSkippedRanges().isEmpty()
-                && source.getFeed().getRevision()
-                    >= source.getSkippedRanges().getLast().beforeRevision() + survivingCommitCount,
-        TIMEOUT.toNanos());
+    waitForRenumberedCommits(survivingCommitCount);
     assertThat(fleet.getNode(leaderId).isLeader()).isFalse();
     fleet.getNodeMachine(leaderId).killProcess();
     startNodes(List.of(leaderId));
@@ -272,15 +265,7 @@ class RecoveredTailTest extends RecoveryFixture {
     followerIds.forEach(this::wipeDisk);
     startNodes(nodeIds);
     CompletableFuture<RecoveryReport> recovery = startRecovery(admin, List.of());
-    waitForResult(fleet.getNode(leaderId).getRestart());
-    StoreService source = waitForResult(fleet.getNode(leaderId).getService());
-    fleet.scheduler.runUntil(
-        () ->
-            !source.getSkippedRanges().isEmpty()
-                && source.getFeed().getRevision()
-                    >= source.getSkippedRanges().getLast().beforeRevision() + survivingCommitCount,
-        TIMEOUT.toNanos());
-    long firstRevision = source.getSkippedRanges().getLast().beforeRevision();
+    long firstRevision = waitForRenumberedCommits(survivingCommitCount);
     fleet.getNodeMachine(leaderId).killProcess();
     startNodes(List.of(leaderId));
 
@@ -294,6 +279,19 @@ class RecoveredTailTest extends RecoveryFixture {
             oldRevisions.stream()
                 .map(old -> old > committedRevision ? firstRevision + old - committedRevision : old)
                 .toList());
+  }
+
+  /** Returns the revision to which the source has skipped. */
+  private long waitForRenumberedCommits(int commitCount) {
+    waitForResult(fleet.getNode(leaderId).getRestart());
+    StoreService source = waitForResult(fleet.getNode(leaderId).getService());
+    fleet.scheduler.runUntil(
+        () ->
+            !source.getSkippedRanges().isEmpty()
+                && source.getFeed().getRevision()
+                    >= source.getSkippedRanges().getLast().beforeRevision() + commitCount,
+        TIMEOUT.toNanos());
+    return source.getSkippedRanges().getLast().beforeRevision();
   }
 
   /** Returns the create and the mod revision of each row, in key order. */
