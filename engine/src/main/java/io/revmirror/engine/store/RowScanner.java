@@ -111,7 +111,7 @@ final class RowScanner {
       if (batchIndex == batchSize) {
         fetchBatch();
       }
-      version = RowVersion.findVisibleVersion(newestVersions[batchIndex++], revision);
+      version = view.getVersionIndex().findVisibleVersion(newestVersions[batchIndex++], revision);
     }
     return version;
   }
