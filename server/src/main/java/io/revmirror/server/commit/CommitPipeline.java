@@ -301,6 +301,11 @@ public final class CommitPipeline {
     }
   }
 
+  /** Sets whether a change feed may be reading previous rows, which limits the rate of expiry. */
+  public void setRowHistoryHeld(boolean isHeld) {
+    expirer.setRowHistoryHeld(isHeld);
+  }
+
   /**
    * Deletes the rows that are due. Call it periodically.
    *

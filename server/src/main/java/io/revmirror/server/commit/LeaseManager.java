@@ -1,5 +1,6 @@
 package io.revmirror.server.commit;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -14,6 +15,7 @@ import io.revmirror.server.validation.CommitDraft;
 import io.revmirror.server.validation.CommitException;
 import io.revmirror.server.validation.LeaseDraft;
 import io.revmirror.server.validation.PendingLeases;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -21,9 +23,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -97,6 +102,11 @@ public final class LeaseManager implements BackgroundJob {
   /** Why the last expiry failed, for each lease that is still due. */
   private final Map<Long, String> failuresByLeaseId = new HashMap<>();
 
+  private final DeletionBudget expiryBudget;
+
+  /** The steps of running expiries that wait for {@link #expiryBudget}. */
+  private final Queue<CompletableFuture<@Nullable Void>> budgetWaiters = new ArrayDeque<>();
+
   private int runningExpiryCount;
 
   LeaseManager(
@@ -105,6 +115,7 @@ public final class LeaseManager implements BackgroundJob {
     this.pending = pending;
     this.submitter = submitter;
     this.nanoClock = nanoClock;
+    expiryBudget = new DeletionBudget(nanoClock);
     startNanos = nanoClock.getAsLong();
     state.getLeases().listLeases().forEach(this::startTimer);
   }
@@ -135,7 +146,7 @@ public final class LeaseManager implements BackgroundJob {
           .thenCompose(_ -> CompletableFuture.failedFuture(LeaseDraft.createNotFound()));
     }
     LeaseDraft.requireAccess(lease, caller.scopeId());
-    return runRevocation(caller, lease);
+    return runRevocation(lease, change -> submitChange(caller, change));
   }
 
   /** Restarts the time to live of an active lease. The result has no lease for any other. */
@@ -170,10 +181,18 @@ public final class LeaseManager implements BackgroundJob {
         .map(cause -> "cannot end %d due leases: %s".formatted(failuresByLeaseId.size(), cause));
   }
 
+  DeletionBudget getExpiryBudget() {
+    return expiryBudget;
+  }
+
   /** Starts to end the leases that are due, as the client {@code clientId} of the scheduler. */
   void startExpiries(long clientId) {
+    if (!budgetWaiters.isEmpty() && !expiryBudget.isExhausted()) {
+      budgetWaiters.remove().complete(null);
+    }
     List<Timer> dueTimers = new ArrayList<>();
     while (runningExpiryCount < MAX_RUNNING_EXPIRY_COUNT
+        && !expiryBudget.isExhausted()
         && !waitingTimers.isEmpty()
         && isDue(waitingTimers.first())) {
       dueTimers.add(waitingTimers.removeFirst());
@@ -201,7 +220,7 @@ public final class LeaseManager implements BackgroundJob {
             renewalCheck,
             () -> lockDeadlineNanos - nanoClock.getAsLong());
     var _ =
-        runRevocation(caller, timer.lease())
+        runRevocation(timer.lease(), change -> submitExpiryStep(caller, change))
             .whenComplete(
                 (_, error) -> {
                   runningExpiryCount--;
@@ -211,6 +230,29 @@ public final class LeaseManager implements BackgroundJob {
                     scheduleRetry(timer.lease(), startMillis, error);
                   }
                 });
+  }
+
+  /** Charges the step to the budget. If it is not the last, its result waits for the budget. */
+  private CompletableFuture<ProcedureResult<Boolean>> submitExpiryStep(
+      LeaseCaller caller, Predicate<LeaseDraft> change) {
+    AtomicReference<LeaseDraft> evaluatedDraft = new AtomicReference<>();
+    return submitChange(
+            caller,
+            draft -> {
+              evaluatedDraft.set(draft);
+              return change.test(draft);
+            })
+        .thenCompose(
+            step -> {
+              LeaseDraft draft = requireNonNull(evaluatedDraft.get());
+              expiryBudget.chargeRows(draft.getRevokedRowCount(), draft.getRevokedBytes());
+              if (step.value() || !expiryBudget.isExhausted()) {
+                return CompletableFuture.completedFuture(step);
+              }
+              CompletableFuture<@Nullable Void> refill = new CompletableFuture<>();
+              budgetWaiters.add(refill);
+              return refill.thenApply(_ -> step);
+            });
   }
 
   /** Does nothing if the lease has been renewed or has ended since {@code startMillis}. */
@@ -232,8 +274,10 @@ public final class LeaseManager implements BackgroundJob {
     }
   }
 
-  private CompletableFuture<Long> runRevocation(LeaseCaller caller, Lease lease) {
-    return new LeaseRevocation(lease, change -> submitChange(caller, change))
+  private CompletableFuture<Long> runRevocation(
+      Lease lease,
+      Function<Predicate<LeaseDraft>, CompletableFuture<ProcedureResult<Boolean>>> stepSubmitter) {
+    return new LeaseRevocation(lease, stepSubmitter)
         .startRevocation()
         .whenComplete(
             (_, error) -> {

@@ -67,6 +67,7 @@ final class RowExpirer implements BackgroundJob {
   private final int maxCommitBytes;
   private final LongSupplier nanoClock;
   private final Map<Integer, ExpiringIndex> indexesById = new HashMap<>();
+  private final DeletionBudget budget;
   private long nextPollNanos;
 
   RowExpirer(
@@ -84,7 +85,14 @@ final class RowExpirer implements BackgroundJob {
     this.leases = leases;
     this.maxCommitBytes = maxCommitBytes;
     this.nanoClock = nanoClock;
+    budget = new DeletionBudget(nanoClock);
     nextPollNanos = nanoClock.getAsLong();
+  }
+
+  /** Leases have a budget of their own, so that the rows of an index do not delay their end. */
+  void setRowHistoryHeld(boolean isHeld) {
+    budget.setEnabled(isHeld);
+    leases.getExpiryBudget().setEnabled(isHeld);
   }
 
   /** Starts a sweep for each index that has rows that are due at the time of {@code clock}. */
@@ -284,6 +292,8 @@ final class RowExpirer implements BackgroundJob {
     @Override
     void onAccepted() {
       stepRowCount = Math.min(MAX_STEP_ROW_COUNT, stepRowCount + Math.ceilDiv(stepRowCount, 8));
+      ExpiryStep accepted = getEvaluatedStep();
+      budget.chargeRows(accepted.getVisitedPositions().size(), accepted.getRowBytes());
       continueSweep();
     }
 
@@ -307,9 +317,10 @@ final class RowExpirer implements BackgroundJob {
       index.isSweeping = false;
     }
 
+    /** The first step of a sweep needs no budget, so that no index delays a few rows of another. */
     private void continueSweep() {
       byte[] nextPosition = getEvaluatedStep().getNextPosition();
-      if (nextPosition == null) {
+      if (nextPosition == null || budget.isExhausted()) {
         index.isSweeping = false;
       } else {
         positions = new KeyRange(nextPosition, positions.toExclusive());

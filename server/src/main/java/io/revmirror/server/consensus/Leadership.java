@@ -156,6 +156,7 @@ public final class Leadership {
   void tick(Supplier<OptionalLong> majorityClock) {
     schemaPreloader.preloadSchemas(replica.getState().getEngine());
     if (pipeline != null) {
+      pipeline.setRowHistoryHeld(replica.getRowHistory().isHeld(context.getNanoTime()));
       pipeline.expireRows(majorityClock);
       pipeline.tick();
     } else {

@@ -58,7 +58,7 @@ public final class RowHistory {
     }
   }
 
-  private boolean isHeld(long nowNanos) {
+  boolean isHeld(long nowNanos) {
     return holdStartNanos.isPresent() && nowNanos - holdStartNanos.getAsLong() < HOLD_NANOS;
   }
 }

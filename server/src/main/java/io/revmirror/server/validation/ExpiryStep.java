@@ -56,6 +56,11 @@ public final class ExpiryStep {
     return visitedPositions;
   }
 
+  /** Returns the total length of the keys and values of the visited rows. */
+  public long getRowBytes() {
+    return rowBytes;
+  }
+
   /** Returns where the following step continues, or null if no due row remains. */
   public byte @Nullable [] getNextPosition() {
     return nextPosition;

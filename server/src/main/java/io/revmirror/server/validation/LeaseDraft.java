@@ -31,6 +31,8 @@ public final class LeaseDraft {
   private final List<LeaseChange> changes = new ArrayList<>();
   private final Map<HashedKey, Long> leaseIdsByKey = new HashMap<>();
   private long addedBytes;
+  private int revokedRowCount;
+  private long revokedBytes;
 
   LeaseDraft(CommitDraft draft, PendingState state, long commitRevision) {
     this.draft = draft;
@@ -124,7 +126,11 @@ public final class LeaseDraft {
         selectedKeys.add(row.key());
       }
     }
-    rows.values().forEach(draft::deleteScannedRow);
+    for (StoredRow row : rows.values()) {
+      draft.deleteScannedRow(row);
+      revokedRowCount++;
+      revokedBytes += row.key().length + row.value().length;
+    }
     boolean isComplete = !versions.hasNext() && !hasSkippedKey;
     if (isComplete) {
       changes.add(new LeaseChange.Drop(lease.id()));
@@ -132,6 +138,16 @@ public final class LeaseDraft {
       changes.add(new LeaseChange.Put(lease.asEnding()));
     }
     return isComplete;
+  }
+
+  /** Returns the number of rows that {@link #tryRevokeLease} has deleted. */
+  public int getRevokedRowCount() {
+    return revokedRowCount;
+  }
+
+  /** Returns the total length of the keys and values of those rows. */
+  public long getRevokedBytes() {
+    return revokedBytes;
   }
 
   List<LeaseChange> getChanges() {
