@@ -43,6 +43,9 @@ public final class Subscription {
   /** A subscriber with two commits in this time is no reader: its lag would cause conflicts. */
   private static final long WRITER_TIMEOUT_NANOS = MILLISECONDS.toNanos(1000);
 
+  /** A revision that has not arrived by then may not exist, and would end coalescing for good. */
+  private static final long DEMAND_TIMEOUT_NANOS = MILLISECONDS.toNanos(1000);
+
   private record PreparedBatches(List<ChangeBatch> batches, int chargedBytes) {}
 
   private final ChangeFeed feed;
@@ -76,6 +79,9 @@ public final class Subscription {
   // The highest and the second highest revision that the subscriber has demanded.
   private long awaitedRevision;
   private long secondAwaitedRevision;
+
+  /** When {@code awaitedRevision} last rose. */
+  private long awaitedNanos;
 
   private long awaitedSessionId;
   private long logReadCount;
@@ -157,6 +163,14 @@ public final class Subscription {
       feed.getSessions().removeSubscription(awaitedSessionId, this);
       feed.getSessions().addSubscription(demand.sessionId(), this);
       awaitedSessionId = demand.sessionId();
+    }
+    long nowNanos = feed.getNanoTime();
+    if (awaitedRevision > feed.getRevision() && nowNanos - awaitedNanos > DEMAND_TIMEOUT_NANOS) {
+      awaitedRevision = 0;
+      secondAwaitedRevision = 0;
+    }
+    if (demand.revision() > awaitedRevision) {
+      awaitedNanos = nowNanos;
     }
     if (demand.revision() != awaitedRevision) {
       secondAwaitedRevision =

@@ -83,6 +83,20 @@ class ScopedStreamTest extends StorageTestBase {
   }
 
   @Test
+  void demandOfARevisionThatNeverArrivesExpires() {
+    Subscription subscription = subscribe(5, Subscribe.Mode.REPLICA);
+    subscription.addDemand(new StreamDemand(1_000_000, 0));
+    subscription.addDemand(new StreamDemand(2_000_000, 0));
+    scheduler.runForMillis(2000);
+    subscription.addDemand(new StreamDemand(5, 0)); // As each probe does.
+
+    node.commitThrough(15);
+    scheduler.runForMillis(100);
+
+    assertThat(connection.getSentBatches()).isEmpty();
+  }
+
+  @Test
   void streamsFromTheLogAndThenFromMemory() {
     node.commitThrough(24);
     Subscription subscription = subscribe(5, Subscribe.Mode.REPLICA);

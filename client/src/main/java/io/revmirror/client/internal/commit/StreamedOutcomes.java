@@ -52,7 +52,10 @@ public final class StreamedOutcomes {
     this.stream = stream;
   }
 
-  /** Passes {@code demand} to the source, unless earlier demands cover it. */
+  /**
+   * Passes {@code demand} to the source, unless it repeats the last one. A higher revision does not
+   * cover it, because that one may never exist.
+   */
   public void addDemand(StreamDemand demand) {
     boolean isOwnCommit = demand.sessionId() != 0;
     if (stream == null) {
@@ -61,15 +64,17 @@ public final class StreamedOutcomes {
     boolean isNewSession = isOwnCommit && demand.sessionId() != demandedSessionId;
     // A commit that changes nothing has another's revision, which a partial stream does not carry.
     boolean isNewRevision =
-        demand.revision() > demandedRevision && (!isOwnCommit || !stream.getScope().isAll());
+        demand.revision() != 0
+            && demand.revision() != demandedRevision
+            && (!isOwnCommit || !stream.getScope().isAll());
     if (isNewSession || isNewRevision) {
-      demandedRevision = Math.max(demandedRevision, demand.revision());
+      demandedRevision = demand.revision() != 0 ? demand.revision() : demandedRevision;
       demandedSessionId = isOwnCommit ? demand.sessionId() : demandedSessionId;
       stream.sendDemand(demand);
     }
   }
 
-  /** Returns the sum of all demands, with which each new subscription starts. */
+  /** Returns the last revision and session demanded, with which each new subscription starts. */
   public StreamDemand getDemand() {
     return new StreamDemand(demandedRevision, demandedSessionId);
   }

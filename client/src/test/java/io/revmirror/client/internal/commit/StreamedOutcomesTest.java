@@ -69,11 +69,20 @@ class StreamedOutcomesTest {
     outcomes.tryExpectCommit(FIRST_ID, PUT, this::recordCommit);
     outcomes.tryExpectCommit(SECOND_ID, PUT, this::recordCommit);
     outcomes.addDemand(new StreamDemand(20, 0));
-    outcomes.addDemand(new StreamDemand(19, 0));
+    outcomes.addDemand(new StreamDemand(20, 0));
     assertThat(stream.demands).containsExactly(new StreamDemand(0, 7), new StreamDemand(20, 0));
     assertThat(outcomes.getDemand()).isEqualTo(new StreamDemand(20, 7));
     outcomes.clearDemandedRevision();
     assertThat(outcomes.getDemand()).isEqualTo(new StreamDemand(0, 7));
+  }
+
+  @Test
+  void demandOfAFutureRevisionDoesNotSuppressLaterDemands() {
+    outcomes.addDemand(new StreamDemand(1_000_000, 0));
+    outcomes.addDemand(new StreamDemand(20, 0));
+
+    assertThat(stream.demands).endsWith(new StreamDemand(20, 0));
+    assertThat(outcomes.getDemand()).isEqualTo(new StreamDemand(20, 0));
   }
 
   @Test
