@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import io.grpc.CallOptions;
+import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusException;
@@ -273,7 +275,7 @@ class EtcdServerTest {
   }
 
   @Test
-  void callBeyondTheLimitOfAConnectionIsRefusedInsteadOfQueued() throws Exception {
+  void streamBeyondTheLimitOfAConnectionIsRefusedInsteadOfQueued() throws Exception {
     List<BlockingClientCall<?, HealthCheckResponse>> calls = new ArrayList<>();
     for (int callCount = 1; callCount < 1024; callCount++) { // The connection has a watch stream.
       calls.add(
@@ -282,6 +284,26 @@ class EtcdServerTest {
     }
     for (BlockingClientCall<?, HealthCheckResponse> call : calls) {
       assertThat(call.read(1, MINUTES)).isNotNull();
+    }
+
+    HealthGrpc.HealthBlockingV2Stub health = HealthGrpc.newBlockingV2Stub(etcd.getChannel());
+    HealthCheckRequest request = HealthCheckRequest.getDefaultInstance();
+
+    assertThatThrownBy(() -> health.watch(request).read(1, MINUTES))
+        .hasMessage("RESOURCE_EXHAUSTED: etcdserver: too many requests");
+    assertThat(etcd.putRow("key", "streams leave room for short calls")).isEqualTo(2);
+
+    calls.getFirst().cancel("the test needs a free stream", null);
+    assertThat(health.watch(request).read(1, MINUTES)).isNotNull();
+  }
+
+  @Test
+  void writeBeyondTheLimitOfAConnectionIsRefusedInsteadOfQueued() {
+    List<ClientCall<?, ?>> calls = new ArrayList<>();
+    for (int callCount = 0; callCount < 1024; callCount++) { // None sends its request.
+      var call = etcd.getChannel().newCall(KVGrpc.getPutMethod(), CallOptions.DEFAULT);
+      call.start(new ClientCall.Listener<>() {}, new Metadata());
+      calls.add(call);
     }
 
     assertThatThrownBy(() -> etcd.putRow("key", "refused"))

@@ -5,6 +5,7 @@ import io.grpc.Context;
 import io.grpc.Contexts;
 import io.grpc.Grpc;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
@@ -22,10 +23,13 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.revmirror.etcd.api.LockGrpc;
 import java.net.SocketAddress;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
@@ -37,8 +41,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class Http2Transport implements ServerInterceptor, AutoCloseable {
   /**
-   * Not advertised in the HTTP/2 settings. A client would queue further calls, and then send each
-   * with the timeout that it had before that wait, so a write could be applied after its deadline.
+   * The limit for each kind of call; see {@link #tryAdmitCall}. Not advertised in the HTTP/2
+   * settings. A client would queue further calls, and then send each with the timeout that it had
+   * before that wait, so a write could be applied after its deadline.
    */
   static final int MAX_CALLS_PER_CONNECTION = 1024;
 
@@ -60,6 +65,11 @@ public final class Http2Transport implements ServerInterceptor, AutoCloseable {
             !(entry.getThrown() instanceof Http2Exception e
                 && e.error() == Http2Error.STREAM_CLOSED));
   }
+
+  private static final AttributeKey<LongCallCounts> LONG_CALL_COUNTS =
+      AttributeKey.valueOf(Http2Transport.class, "longCallCounts");
+
+  private record LongCallCounts(AtomicInteger streams, AtomicInteger locks) {}
 
   private record Addresses(@Nullable SocketAddress local, @Nullable SocketAddress remote) {}
 
@@ -94,8 +104,7 @@ public final class Http2Transport implements ServerInterceptor, AutoCloseable {
       return CallerInterceptor.refuseCall(
           call, Status.UNAVAILABLE.withDescription("the connection has closed"));
     }
-    if (channel.pipeline().get(Http2ConnectionHandler.class).connection().numActiveStreams()
-        > MAX_CALLS_PER_CONNECTION) {
+    if (!tryAdmitCall(channel, call.getMethodDescriptor())) {
       return CallerInterceptor.refuseCall(call, EtcdErrors.TOO_MANY_REQUESTS);
     }
     return Contexts.interceptCall(
@@ -108,6 +117,32 @@ public final class Http2Transport implements ServerInterceptor, AutoCloseable {
   @Override
   public void close() {
     var _ = loops.shutdownGracefully();
+  }
+
+  /**
+   * Streams, {@code Lock} calls and short calls each have their own limit. The first two may last
+   * until the client makes another call, such as {@code Unlock}, so they must leave room for it.
+   */
+  private static boolean tryAdmitCall(Channel channel, MethodDescriptor<?, ?> method) {
+    LongCallCounts counts = channel.attr(LONG_CALL_COUNTS).get();
+    int activeCount =
+        channel.pipeline().get(Http2ConnectionHandler.class).connection().numActiveStreams();
+    if (activeCount - counts.streams().get() - counts.locks().get() > MAX_CALLS_PER_CONNECTION) {
+      return false;
+    }
+    boolean isLock =
+        method.getFullMethodName().equals(LockGrpc.getLockMethod().getFullMethodName());
+    if (!isLock && method.getType().serverSendsOneMessage()) {
+      return true;
+    }
+    AtomicInteger count = isLock ? counts.locks() : counts.streams();
+    if (count.get() >= MAX_CALLS_PER_CONNECTION) {
+      return false;
+    }
+    count.incrementAndGet();
+    // gRPC cancels the context of a call however it ends.
+    Context.current().addListener(_ -> count.decrementAndGet(), Runnable::run);
+    return true;
   }
 
   /** Returns null if the connection with these transport attributes has closed. */
@@ -142,6 +177,9 @@ public final class Http2Transport implements ServerInterceptor, AutoCloseable {
 
   private void registerChannel(Channel channel) {
     Addresses addresses = new Addresses(channel.localAddress(), channel.remoteAddress());
+    channel
+        .attr(LONG_CALL_COUNTS)
+        .set(new LongCallCounts(new AtomicInteger(), new AtomicInteger()));
     channelsByAddresses.put(addresses, channel);
     channelListener.accept(channel);
     var _ = channel.closeFuture().addListener(_ -> channelsByAddresses.remove(addresses, channel));
