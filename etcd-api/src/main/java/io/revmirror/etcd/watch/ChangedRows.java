@@ -25,6 +25,7 @@ final class ChangedRows {
 
   private final ChangeBatch batch;
   private final List<Change> changes = new ArrayList<>();
+  private final List<byte[]> sortedKeys;
 
   private ChangedRows(ChangeBatch batch) {
     this.batch = batch;
@@ -39,10 +40,20 @@ final class ChangedRows {
       }
     }
     changes.sort(ORDER);
+    sortedKeys = changes.stream().map(Change::key).toList();
   }
 
   ChangeBatch getBatch() {
     return batch;
+  }
+
+  BatchId getId() {
+    return new BatchId(batch.getRevision(), batch.getHistoryHash());
+  }
+
+  /** Returns the key of each change, with repetitions. */
+  List<byte[]> getSortedKeys() {
+    return sortedKeys;
   }
 
   /** Returns the ordinals of the matching changes. */
@@ -79,16 +90,18 @@ final class ChangedRows {
       return rowsByBatch.get(id);
     }
 
-    BatchId addBatch(ChangeBatch batch) {
+    ChangedRows addBatch(ChangeBatch batch) {
       BatchId id = new BatchId(batch.getRevision(), batch.getHistoryHash());
-      if (!rowsByBatch.containsKey(id)) {
+      ChangedRows rows = rowsByBatch.get(id);
+      if (rows == null) {
         while (cachedBytes > MAX_CACHED_BYTES || rowsByBatch.size() >= MAX_BATCH_COUNT) {
           cachedBytes -= rowsByBatch.pollFirstEntry().getValue().batch.getBytes().length;
         }
-        rowsByBatch.put(id, new ChangedRows(batch));
+        rows = new ChangedRows(batch);
+        rowsByBatch.put(id, rows);
         cachedBytes += batch.getBytes().length;
       }
-      return id;
+      return rows;
     }
   }
 }

@@ -5,7 +5,7 @@ import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.server.service.StoreService;
 
 /**
- * What the streams of one event loop share. Only {@code loop} and {@code rowCache} differ between
+ * What the streams of one event loop share. Only {@code loop} and {@code dispatcher} differ between
  * loops.
  */
 record WatchContext(
@@ -14,4 +14,4 @@ record WatchContext(
     WatchMemory memory,
     LeaderMonitor leaderMonitor,
     EventLoop loop,
-    ChangedRows.Cache rowCache) {}
+    BatchDispatcher dispatcher) {}

@@ -27,7 +27,12 @@ public final class WatchService extends WatchGrpc.WatchImplBase {
             .map(
                 loop ->
                     new WatchContext(
-                        store, revisions, memory, leaderMonitor, loop, new ChangedRows.Cache()))
+                        store,
+                        revisions,
+                        memory,
+                        leaderMonitor,
+                        loop,
+                        new BatchDispatcher(store.getFeed(), loop)))
             .toList();
   }
 

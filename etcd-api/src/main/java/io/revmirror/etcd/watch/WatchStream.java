@@ -53,6 +53,7 @@ final class WatchStream implements StreamObserver<WatchRequest> {
   private final WatcherGroup synced;
   private final WatcherGroup unsynced;
   private final Map<Long, Watcher> watchersById = new HashMap<>();
+  private final Runnable progressTask;
   private List<WatcherGroup> sendOrder;
 
   /** The lowest revision that answers the pending progress requests, or 0 if there is none. */
@@ -81,6 +82,7 @@ final class WatchStream implements StreamObserver<WatchRequest> {
         new RowGate(store, caller.identity(), context.loop(), _ -> runGuarded(this::resumeSending));
     synced = new WatcherGroup(context, this, sender);
     unsynced = new WatcherGroup(context, this, sender);
+    progressTask = () -> runGuarded(this::onGroupAdvanced);
     sendOrder = List.of(synced, unsynced);
   }
 
@@ -144,6 +146,10 @@ final class WatchStream implements StreamObserver<WatchRequest> {
         && !isClosed
         && sender.isReady()) {
       sendProgress();
+      if (requestedProgressRevision != 0 || isPeriodicProgressDue) {
+        // A batch that matches no watcher advances a group without a call.
+        context.dispatcher().runAfterNextBatch(progressTask);
+      }
     }
   }
 
@@ -189,6 +195,7 @@ final class WatchStream implements StreamObserver<WatchRequest> {
     isClosed = true;
     watchersById.values().forEach(this::releaseWatcher);
     watchersById.clear();
+    context.dispatcher().cancelTask(progressTask);
   }
 
   private void releaseWatcher(Watcher watcher) {
@@ -326,18 +333,15 @@ final class WatchStream implements StreamObserver<WatchRequest> {
     if (revision < Math.max(sender.getMaxHeaderRevision(), requestedProgressRevision)) {
       return;
     }
-    List<Watcher> currentWatchers =
-        synced.getWatchers().stream()
-            .filter(watcher -> watcher.getDeliveredRevision() == revision)
-            .toList();
-    if (requestedProgressRevision != 0 && currentWatchers.size() == watchersById.size()) {
+    if (requestedProgressRevision != 0 && unsynced.isEmpty() && !synced.hasWatcherAhead()) {
       requestedProgressRevision = 0;
       sender.sendResponse(WatchResponse.newBuilder().setWatchId(NO_WATCH_ID), revision);
     }
     if (isPeriodicProgressDue) {
       isPeriodicProgressDue = false;
-      currentWatchers.stream()
-          .filter(Watcher::notifiesProgress)
+      synced.getWatchers().stream()
+          .filter(
+              watcher -> watcher.notifiesProgress() && watcher.getDeliveredRevision() <= revision)
           .forEach(
               watcher ->
                   sender.sendResponse(

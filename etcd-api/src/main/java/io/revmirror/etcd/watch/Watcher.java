@@ -46,6 +46,10 @@ final class Watcher {
     return id;
   }
 
+  KeyRange getRange() {
+    return range;
+  }
+
   int getRetainedBytes() {
     return retainedBytes;
   }
@@ -55,15 +59,15 @@ final class Watcher {
   }
 
   /**
-   * Returns the revision through which all events are sent. It precedes the start revision at
-   * first.
+   * Returns a revision through which all events are sent. It precedes the start revision at first.
+   * Batches that do not match leave it unchanged, so that of the group may be higher.
    */
   long getDeliveredRevision() {
     return deliveredRevision;
   }
 
   void markDelivered(long revision) {
-    deliveredRevision = revision;
+    deliveredRevision = Math.max(deliveredRevision, revision);
   }
 
   /** Selects the changes that this watcher has yet to send. */

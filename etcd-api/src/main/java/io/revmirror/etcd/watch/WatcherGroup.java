@@ -1,5 +1,6 @@
 package io.revmirror.etcd.watch;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.revmirror.engine.EngineView;
@@ -12,11 +13,12 @@ import io.revmirror.server.stream.BatchSubscriber;
 import io.revmirror.server.stream.ChangeFeed;
 import io.revmirror.server.stream.Subscription;
 import java.util.ArrayDeque;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,16 +27,25 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The state that matters is each watcher's delivered revision. So a group whose client stops
  * reading drops its subscription with the batches that it holds, and later subscribes again.
+ *
+ * <p>A group that has caught up with the {@link BatchDispatcher} is <em>synchronized</em>: it has
+ * no subscription, shares the dispatcher's revision, and gets only the batches that match. It
+ * leaves that state for each such batch, and subscribes again if it falls behind meanwhile.
  */
-final class WatcherGroup implements BatchSubscriber {
+final class WatcherGroup implements BatchSubscriber, BatchDispatcher.Listener {
   /** Long enough that a client that keeps up does not cause repeated reads of the log. */
   private static final long STALL_TIMEOUT_NANOS = MILLISECONDS.toNanos(20);
 
+  private record Registration(
+      RangeIndex.Entry<Watcher> entry, BatchDispatcher.Registration range) {}
+
   private final WatchContext context;
+  private final BatchDispatcher dispatcher;
   private final ChangeFeed feed;
   private final WatchStream stream;
   private final ResponseSender sender;
-  private final Set<Watcher> watchers = new LinkedHashSet<>();
+  private final Map<Watcher, Registration> watchers = new LinkedHashMap<>();
+  private final RangeIndex<Watcher> watchersByRange = new RangeIndex<>();
 
   /** The watchers that have yet to finish {@link #pendingBatchId}. */
   private final Queue<Watcher> pendingWatchers = new ArrayDeque<>();
@@ -43,18 +54,26 @@ final class WatcherGroup implements BatchSubscriber {
   private @Nullable Subscription subscription;
   private @Nullable Cancellable stallTimer;
   private long revision;
+  private boolean isSynchronized;
   private boolean isWaitingForView;
+
+  /** The last watcher that {@link #hasWatcherAhead} has found. */
+  private @Nullable Watcher watcherAhead;
 
   WatcherGroup(WatchContext context, WatchStream stream, ResponseSender sender) {
     this.context = context;
     this.stream = stream;
     this.sender = sender;
+    dispatcher = context.dispatcher();
     feed = context.store().getFeed();
   }
 
   /** Returns a committed revision through which every watcher has sent its events. */
   long getRevision() {
-    return watchers.isEmpty() ? feed.getRevision() : revision;
+    if (watchers.isEmpty()) {
+      return feed.getRevision();
+    }
+    return isSynchronized ? Math.max(revision, dispatcher.getRevision()) : revision;
   }
 
   boolean isEmpty() {
@@ -62,34 +81,63 @@ final class WatcherGroup implements BatchSubscriber {
   }
 
   List<Watcher> getWatchers() {
-    return List.copyOf(watchers);
+    return List.copyOf(watchers.keySet());
+  }
+
+  /**
+   * Returns whether a watcher is past {@link #getRevision}, in constant time while one stays so.
+   */
+  boolean hasWatcherAhead() {
+    long currentRevision = getRevision();
+    Predicate<Watcher> isAhead = watcher -> watcher.getDeliveredRevision() > currentRevision;
+    if (watcherAhead == null
+        || !watchers.containsKey(watcherAhead)
+        || !isAhead.test(watcherAhead)) {
+      watcherAhead = watchers.keySet().stream().filter(isAhead).findFirst().orElse(null);
+    }
+    return watcherAhead != null;
   }
 
   /** Call {@link #resumeSending} afterward. */
   void addWatcher(Watcher watcher) {
     revision = getRevision();
-    watchers.add(watcher);
     if (watcher.getDeliveredRevision() < revision) {
+      recordDeliveredRevisions();
       revision = watcher.getDeliveredRevision();
+      isSynchronized = false;
       closeSubscription();
     } else if (pendingBatchId != null) {
       pendingWatchers.add(watcher);
     }
+    watchers.put(
+        watcher,
+        new Registration(
+            watchersByRange.addEntry(watcher.getRange(), watcher),
+            dispatcher.addRange(watcher.getRange(), this)));
   }
 
   void removeWatcher(Watcher watcher) {
-    if (watchers.remove(watcher) && watchers.isEmpty()) {
+    if (!watchers.containsKey(watcher)) {
+      return;
+    }
+    watcher.markDelivered(getRevision());
+    Registration registration = requireNonNull(watchers.remove(watcher));
+    watchersByRange.removeEntry(registration.entry());
+    registration.range().close();
+    if (watchers.isEmpty()) {
+      isSynchronized = false;
       closeSubscription();
     }
   }
 
   void resumeSending() {
-    if (watchers.isEmpty() || !canSend()) {
+    if (watchers.isEmpty() || isSynchronized || !canSend()) {
       return;
     }
     cancelStallTimer();
     sendPendingRows();
-    if (subscription == null && !watchers.isEmpty()) {
+    trySynchronize();
+    if (subscription == null && !watchers.isEmpty() && !isSynchronized) {
       subscription = feed.watch(context.loop(), revision, this);
     }
     if (subscription != null) {
@@ -110,11 +158,49 @@ final class WatcherGroup implements BatchSubscriber {
             cancelSkippedWatchers(batch);
           }
           if (!watchers.isEmpty()) {
-            pendingBatchId = context.rowCache().addBatch(batch);
-            pendingWatchers.addAll(watchers);
+            ChangedRows rows = dispatcher.getRowCache().addBatch(batch);
+            pendingBatchId = rows.getId();
+            watchersByRange.visitMatches(rows.getSortedKeys(), pendingWatchers::add);
             sendPendingRows();
           }
         });
+  }
+
+  @Override
+  public boolean acceptBatch(ChangeBatch batch) {
+    boolean isAccepted = isSynchronized && revision < batch.getRevision();
+    if (isAccepted) {
+      leaveDispatcher();
+    }
+    return isAccepted;
+  }
+
+  @Override
+  public void onDispatchedBatch(ChangeBatch batch) {
+    onBatch(batch);
+  }
+
+  @Override
+  public void onDispatchGap() {
+    leaveDispatcher();
+    stream.runOnLoop(stream::resumeSending);
+  }
+
+  private void trySynchronize() {
+    if (pendingBatchId == null && !watchers.isEmpty() && revision >= dispatcher.getRevision()) {
+      closeSubscription();
+      isSynchronized = true;
+    }
+  }
+
+  private void leaveDispatcher() {
+    revision = getRevision();
+    isSynchronized = false;
+  }
+
+  /** Call it before {@link #revision} changes other than by a batch. */
+  private void recordDeliveredRevisions() {
+    watchers.keySet().forEach(watcher -> watcher.markDelivered(revision));
   }
 
   /**
@@ -122,7 +208,7 @@ final class WatcherGroup implements BatchSubscriber {
    */
   private void cancelSkippedWatchers(ChangeBatch batch) {
     for (Watcher watcher : getWatchers()) {
-      long deliveredRevision = watcher.getDeliveredRevision();
+      long deliveredRevision = Math.max(revision, watcher.getDeliveredRevision());
       if (deliveredRevision > batch.getBaseRevision()
           && deliveredRevision + 1 < batch.getFirstRevision()) {
         stream.cancelWatcher(watcher.getId(), batch.getFirstRevision());
@@ -141,6 +227,7 @@ final class WatcherGroup implements BatchSubscriber {
 
   private void skipCompactedHistory() {
     closeSubscription();
+    recordDeliveredRevisions();
     revision = feed.getStoredRevision();
     for (Watcher watcher : getWatchers()) {
       if (watcher.getDeliveredRevision() < revision) {
@@ -162,13 +249,15 @@ final class WatcherGroup implements BatchSubscriber {
   private void sendPendingRows() {
     while (pendingBatchId != null) {
       long batchRevision = pendingBatchId.revision();
-      ChangedRows rows = context.rowCache().findRows(pendingBatchId);
+      ChangedRows rows = dispatcher.getRowCache().findRows(pendingBatchId);
       Watcher watcher = pendingWatchers.peek();
       if (watcher == null) {
         pendingBatchId = null;
         revision = batchRevision;
+        trySynchronize();
         stream.onGroupAdvanced();
-      } else if (watcher.getDeliveredRevision() >= batchRevision || !watchers.contains(watcher)) {
+      } else if (watcher.getDeliveredRevision() >= batchRevision
+          || !watchers.containsKey(watcher)) {
         pendingWatchers.remove();
       } else if (rows == null) {
         closeSubscription(); // A new subscription delivers the evicted batch again.
