@@ -17,7 +17,8 @@ A refusal alone would not help a store that 0.6.0 filled, or a node with a small
 | 60 patterns of 2,000 atoms | 17.7 MB | 3.9 MB | 7.8 MB |
 | 2,000 classes with `\p{L}` | 10.2 MB | 12.5 MB | 13.0 MB |
 
-The old estimate ignored the document's tree, so the constants counted as 10 KB.
+Three nodes of 0.6.0 with heaps of 2 GiB stored 70 schemas of the fourth kind, and were upgraded one by one to heaps of 384 MiB, whose cache holds three of them.
+No node exited, and a valid and an invalid put under each schema had the right result. Such a pair took 22 ms before, 56 ms under a new leader during the upgrade, and 21 and 6 ms in two passes after it.
 
 **Cost.** A write under a released schema waits for a compilation on the worker.
 

@@ -25,6 +25,8 @@ V8 starts a search inside a surrogate pair, so the oracle anchors its own. `Sche
 | 0.6.0 | 1,886 | 31, all of formats | 502 |
 | Now | 1,917 | 0 | 502 |
 
+A million random strings each for `uri`, `uri-reference` and `ipv6` had the answers of a literal translation of RFC 3986's ABNF, in a run that is not part of the tests.
+
 The refused schemas have another format, a remote reference, an unknown keyword or another `$schema`, as documented. Three deviations from the ABNF remain on purpose:
 an octet with a leading zero, a duration in lower case and a string of over 320 characters other than a URI are invalid.
 
