@@ -89,7 +89,7 @@ class EtcdIdleClientsTest {
   }
 
   @Test
-  void waitingLockCallsLeaveRoomForUnlock() throws Exception {
+  void waitingLockCallsLeaveRoomForUnlockAndCostABatchNothing() throws Exception {
     LockResponse held = requestLock(1).get(1, MINUTES);
     List<Future<LockResponse>> waiters = new ArrayList<>();
     for (int index = 0; index < MAX_LOCK_CALL_COUNT; index++) {
@@ -108,6 +108,8 @@ class EtcdIdleClientsTest {
         .failsWithin(1, MINUTES)
         .withThrowableThat()
         .withMessageContaining("too many requests");
+
+    assertBatchesAreCheap();
 
     assertThat(waiters).noneMatch(Future::isDone);
     LockGrpc.newBlockingStub(etcd.getChannel())

@@ -5,19 +5,28 @@ import io.grpc.Status;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeCursor;
 import io.revmirror.engine.batch.ChangeType;
+import io.revmirror.engine.model.KeyRange;
+import io.revmirror.etcd.watch.BatchDispatcher;
 import io.revmirror.protocol.Failure;
-import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.server.stream.BatchSubscriber;
-import io.revmirror.server.stream.ChangeFeed;
 import io.revmirror.server.stream.Subscription;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** Follows the commits of this node until one deletes any of a few keys. */
-final class DeletionWaiter implements BatchSubscriber {
+/**
+ * Follows the commits of this node until one deletes any of a few keys. It gets only the batches
+ * that change them, apart from those that precede its registration with the dispatcher.
+ */
+final class DeletionWaiter implements BatchSubscriber, BatchDispatcher.Listener {
   private final CompletableFuture<Boolean> result = new CompletableFuture<>();
   private final long afterRevision;
   private final List<byte[]> keys;
+
+  /** Delivers the batches up to {@link #dispatchStartRevision}. */
+  private @Nullable Subscription subscription;
+
+  private long dispatchStartRevision;
 
   private DeletionWaiter(long afterRevision, List<byte[]> keys) {
     this.afterRevision = afterRevision;
@@ -29,17 +38,28 @@ final class DeletionWaiter implements BatchSubscriber {
    * afterRevision}. It fails if the call of {@code context} ends first.
    */
   static CompletableFuture<?> waitForDeletion(
-      ChangeFeed feed, EventLoop loop, long afterRevision, List<byte[]> keys, Context context) {
+      BatchDispatcher dispatcher, long afterRevision, List<byte[]> keys, Context context) {
     DeletionWaiter waiter = new DeletionWaiter(afterRevision, keys);
     Context.CancellationListener onCancel =
         _ -> waiter.result.completeExceptionally(Status.CANCELLED.asRuntimeException());
     context.addListener(onCancel, Runnable::run);
-    loop.execute(
-        () -> {
-          Subscription subscription = feed.watch(loop, afterRevision, waiter);
-          var _ = waiter.result.whenComplete((_, _) -> loop.execute(subscription::close));
-        });
+    dispatcher.getLoop().execute(() -> waiter.startWaiting(dispatcher));
     return waiter.result.whenComplete((_, _) -> context.removeListener(onCancel));
+  }
+
+  private void startWaiting(BatchDispatcher dispatcher) {
+    List<BatchDispatcher.Registration> registrations =
+        keys.stream().map(key -> dispatcher.addRange(KeyRange.ofKey(key), this)).toList();
+    dispatchStartRevision = dispatcher.getRevision();
+    if (afterRevision < dispatchStartRevision) {
+      subscription = dispatcher.subscribeAfter(afterRevision, this);
+    }
+    Runnable cleanup =
+        () -> {
+          registrations.forEach(BatchDispatcher.Registration::close);
+          closeSubscription();
+        };
+    var _ = result.whenComplete((_, _) -> dispatcher.getLoop().execute(cleanup));
   }
 
   @Override
@@ -49,6 +69,35 @@ final class DeletionWaiter implements BatchSubscriber {
 
   @Override
   public void onBatch(ChangeBatch batch) {
+    findDeletion(batch);
+    if (batch.getRevision() >= dispatchStartRevision) {
+      closeSubscription();
+    }
+  }
+
+  @Override
+  public boolean acceptBatch(ChangeBatch batch) {
+    return !result.isDone();
+  }
+
+  @Override
+  public void onDispatchedBatch(ChangeBatch batch) {
+    findDeletion(batch);
+  }
+
+  @Override
+  public void onDispatchGap() {
+    result.complete(true);
+  }
+
+  private void closeSubscription() {
+    if (subscription != null) {
+      subscription.close();
+      subscription = null;
+    }
+  }
+
+  private void findDeletion(ChangeBatch batch) {
     ChangeCursor cursor = batch.openCursor();
     while (cursor.nextCommit()) {
       while (cursor.getRevision() > afterRevision && cursor.nextChange()) {

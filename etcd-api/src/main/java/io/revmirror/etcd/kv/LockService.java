@@ -20,6 +20,7 @@ import io.revmirror.etcd.api.UnlockResponse;
 import io.revmirror.etcd.call.Caller;
 import io.revmirror.etcd.call.EtcdErrors;
 import io.revmirror.etcd.call.UnaryResponder;
+import io.revmirror.etcd.watch.BatchDispatcher;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.server.service.StoreService;
 import io.revmirror.server.validation.LeaseDraft;
@@ -36,11 +37,10 @@ final class LockService extends LockGrpc.LockImplBase {
   private static final Status KEY_LOST =
       Status.ABORTED.withDescription("mutex: session is expired");
 
-  private final StoreService store;
   private final UnaryResponder responder;
   private final Function<TxnRequest, CompletableFuture<TxnResponse>> transactionRunner;
   private final LeaderWrites leader;
-  private final EventLoop loop;
+  private final BatchDispatcher dispatcher;
 
   /**
    * {@code transactionRunner} needs the context of the call, and {@code loop} follows the commits.
@@ -51,11 +51,10 @@ final class LockService extends LockGrpc.LockImplBase {
       Function<TxnRequest, CompletableFuture<TxnResponse>> transactionRunner,
       LeaderWrites leader,
       EventLoop loop) {
-    this.store = store;
     this.responder = responder;
     this.transactionRunner = transactionRunner;
     this.leader = leader;
-    this.loop = loop;
+    dispatcher = new BatchDispatcher(store.getFeed(), loop);
   }
 
   @Override
@@ -207,7 +206,7 @@ final class LockService extends LockGrpc.LockImplBase {
                 List<byte[]> keys =
                     List.of(earlier.getFirst().getKey().toByteArray(), key.toByteArray());
                 return DeletionWaiter.waitForDeletion(
-                        store.getFeed(), loop, reply.getHeader().getRevision(), keys, context)
+                        dispatcher, reply.getHeader().getRevision(), keys, context)
                     .thenCompose(_ -> waitForTurn(createRevision));
               });
     }

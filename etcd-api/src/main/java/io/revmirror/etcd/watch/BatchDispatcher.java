@@ -58,6 +58,16 @@ public final class BatchDispatcher implements BatchSubscriber {
     return revision;
   }
 
+  /** Thread-safe. */
+  public EventLoop getLoop() {
+    return loop;
+  }
+
+  /** Starts a separate subscription, for the batches that precede {@link #getRevision}. */
+  public Subscription subscribeAfter(long afterRevision, BatchSubscriber subscriber) {
+    return feed.watch(loop, afterRevision, subscriber);
+  }
+
   public Registration addRange(KeyRange range, Listener listener) {
     RangeIndex.Entry<Listener> entry = listeners.addEntry(range, listener);
     updateSubscription();

@@ -138,7 +138,7 @@ final class WatcherGroup implements BatchSubscriber, BatchDispatcher.Listener {
     sendPendingRows();
     trySynchronize();
     if (subscription == null && !watchers.isEmpty() && !isSynchronized) {
-      subscription = feed.watch(context.loop(), revision, this);
+      subscription = dispatcher.subscribeAfter(revision, this);
     }
     if (subscription != null) {
       subscription.resume();
