@@ -26,6 +26,7 @@ final class FollowerProgress {
   private final RaftContext context;
   private final int id;
   private final Replicator replicator;
+  private final SyncProgress quorumProgress;
   private boolean responded;
   private boolean connected;
   private long incarnation;
@@ -49,6 +50,7 @@ final class FollowerProgress {
     this.context = context;
     this.id = id;
     this.replicator = new Replicator(context, id, probeIndex);
+    this.quorumProgress = new SyncProgress(context);
     this.quorumContactNanos = context.getNowNanos();
   }
 
@@ -72,6 +74,7 @@ final class FollowerProgress {
       syncProgressNanos = context.getNowNanos();
     }
     matchIndex = Math.max(matchIndex, response.durableIndex());
+    quorumProgress.recordDurableIndex(getQuorumMatchIndex());
     if (response.round() >= round) {
       round = response.round();
       storedIndex = response.storedIndex();
@@ -131,6 +134,11 @@ final class FollowerProgress {
   /** Returns the time of the last response from an incarnation that needs no barrier. */
   long getQuorumContactNanos() {
     return quorumContactNanos;
+  }
+
+  /** See {@link SyncProgress}. */
+  long getQuorumProgressNanos() {
+    return quorumProgress.getProgressNanos();
   }
 
   boolean isSyncHanging() {

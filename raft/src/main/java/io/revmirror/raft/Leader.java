@@ -14,6 +14,9 @@ import io.revmirror.raft.model.Membership;
  * The leader of one term. It replicates entries while it syncs them, and counts itself toward a
  * commit only for what it has synced. It resigns when a verified majority stops responding, or
  * needs entries that its disk does not return.
+ *
+ * <p>A majority that responds but makes no {@link SyncProgress} is no reason to resign: it still
+ * confirms reads, and no other leader could commit. The leader only stops accepting proposals.
  */
 final class Leader implements Role {
   private final RaftContext context;
@@ -23,11 +26,13 @@ final class Leader implements Role {
   private final ReadIndexBatcher readBatcher;
   private final LeadershipTransfer transfer;
   private final SyncNotices notices;
+  private final SyncProgress syncProgress;
   private final long termStartIndex;
   private long round;
   private long roundStartNanos;
   private long progressCount;
   private long progressNanos;
+  private long quorumStallNanos;
 
   /** Starts the term; {@code coldStartVotes} is empty after a majority election. */
   Leader(RaftContext context, Ballot coldStartVotes) {
@@ -36,6 +41,7 @@ final class Leader implements Role {
     this.coldStartVotes = coldStartVotes;
     followers = new FollowerSet(context);
     notices = new SyncNotices(context);
+    syncProgress = new SyncProgress(context);
     readBatcher = new ReadIndexBatcher(context);
     transfer = new LeadershipTransfer(context, followers);
     termStartIndex =
@@ -85,6 +91,15 @@ final class Leader implements Role {
     return followers.getMajorityValue(round, FollowerProgress::getQuorumRound);
   }
 
+  /** Returns for how long no majority had made {@link SyncProgress}, at the last flush. */
+  long getQuorumStallNanos() {
+    return quorumStallNanos;
+  }
+
+  boolean isQuorumStalled() {
+    return context.timeouts().isDiskStalled(quorumStallNanos);
+  }
+
   private boolean hasCommittedInTerm() {
     return log.getCommitIndex() >= termStartIndex;
   }
@@ -130,6 +145,7 @@ final class Leader implements Role {
     if (context.timeouts().isQuorumLost(contactNanos) || isBlockedByLogRead()) {
       return resign();
     }
+    updateQuorumStall();
     advanceCommitIndex();
     recordCommittedChange();
     recordAnnouncements();
@@ -142,6 +158,14 @@ final class Leader implements Role {
     notices.announceSync(context.getNodeId(), log.getDurableIndex());
     transfer.flush();
     return this;
+  }
+
+  private void updateQuorumStall() {
+    syncProgress.recordDurableIndex(log.getDurableIndex());
+    quorumStallNanos =
+        context.getNowNanos()
+            - followers.getMajorityValue(
+                syncProgress.getProgressNanos(), FollowerProgress::getQuorumProgressNanos);
   }
 
   /** Returns whether neither reads nor commits progress, and the followers can elect a leader. */

@@ -117,6 +117,10 @@ final class MembershipChanger {
           RefusedException.Reason.NOT_READY,
           "the previous membership change or the leader's first entry has not committed");
     }
+    if (leader.isQuorumStalled()) {
+      throw new RefusedException(
+          RefusedException.Reason.NOT_READY, "no majority of the voters can store new entries");
+    }
     if (!membership.hasMajority(leader.getFollowers()::isHealthy)) {
       throw new RefusedException(
           RefusedException.Reason.NOT_READY,

@@ -238,12 +238,22 @@ public final class RaftNode {
 
   /**
    * Returns whether the driver should start new proposals. It is false on a follower, during a
-   * leadership transfer and while unsynced entries fill the cache.
+   * leadership transfer, while unsynced entries fill the cache, and after four election timeouts in which no majority has synced toward a commit.
    */
   public boolean isAcceptingProposals() {
     return role instanceof Leader leader
         && !leader.getTransfer().isInProgress()
+        && !leader.isQuorumStalled()
         && !log.isBacklogged();
+  }
+
+  /**
+   * Returns whether this node leads, but no majority has synced toward a commit for eight election
+   * timeouts. The driver must then refuse writes instead of holding them.
+   */
+  public boolean isWriteQuorumLost() {
+    return role instanceof Leader leader
+        && context.timeouts().isStallProlonged(leader.getQuorumStallNanos());
   }
 
   /**

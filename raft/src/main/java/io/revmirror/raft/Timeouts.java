@@ -128,4 +128,9 @@ final class Timeouts {
   boolean isDiskStalled(long writeDelayNanos) {
     return writeDelayNanos >= 4 * electionNanos;
   }
+
+  /** Returns whether a stall has outlasted {@link #isDiskStalled} by as long as a failover may. */
+  boolean isStallProlonged(long stallNanos) {
+    return isDiskStalled(stallNanos / 2);
+  }
 }

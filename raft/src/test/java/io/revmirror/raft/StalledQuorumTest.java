@@ -1,0 +1,86 @@
+package io.revmirror.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.revmirror.raft.simulation.Cluster;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Voters that respond to node 1, the leader, but do not sync. All durations are simulated time. */
+class StalledQuorumTest {
+  private static final long STALL_MILLIS = 40_000;
+
+  private final Cluster cluster = Cluster.createSettled(3, 1);
+  private final RaftNode leader = cluster.getRaft(1);
+  private final long term = leader.getTerm();
+
+  @Test
+  void leaderOfStalledFollowersConfirmsReadsButAcceptsNoProposal() {
+    stallDisks(cluster, 2, 3);
+    long index = cluster.getDriver(1).proposeCommand();
+    cluster.runFor(1900);
+    assertThat(leader.isAcceptingProposals()).isFalse();
+    assertThat(leader.isWriteQuorumLost()).isFalse();
+    cluster.runFor(1800);
+    assertThat(leader.isWriteQuorumLost()).isTrue();
+    assertThatThrownBy(() -> leader.setRevokedNames(List.of("app")))
+        .hasMessageContaining("can store new entries");
+
+    cluster.getDriver(1).requestRead();
+    cluster.runFor(20);
+    assertThat(cluster.getDriver(1).getLastReadIndex().index()).isEqualTo(index - 1);
+
+    cluster.runUntil(leader::isAcceptingProposals);
+    assertThat(leader.isWriteQuorumLost()).isFalse();
+    assertThat(leader.getTerm()).isEqualTo(term);
+  }
+
+  @Test
+  void soleVoterWithAStalledDiskAcceptsNoProposal() {
+    Cluster single = Cluster.createSettled(1, 1);
+    stallDisks(single, 1);
+    single.getDriver(1).proposeCommand();
+    single.runFor(3700);
+    assertThat(single.getRaft(1).isWriteQuorumLost()).isTrue();
+    single.runUntil(single.getRaft(1)::isAcceptingProposals);
+  }
+
+  @Test
+  void idleLeaderDoesNotCountAFollowerThatCatchesUp() {
+    cluster.getNode(3).crash();
+    for (int count = 0; count < 1000; count++) {
+      cluster.commitCommand();
+    }
+    cluster.getNode(1).setReadMillis(100);
+    cluster.getNode(3).start();
+    cluster.runFor(200);
+    cluster.getNode(2).crash();
+    cluster.runFor(3700);
+    assertThat(leader.isWriteQuorumLost()).isTrue();
+
+    cluster.getNode(1).setReadMillis(0);
+    cluster.runUntil(leader::isAcceptingProposals);
+    assertThat(leader.getTerm()).isEqualTo(term);
+  }
+
+  @Test
+  void slowSyncsAndAStalledMinorityStopNoProposal() {
+    cluster.runFor(10_000);
+    stallDisks(cluster, 3);
+    cluster.getNode(2).setSyncMillis(1500);
+    for (int count = 0; count < 300; count++) {
+      assertThat(leader.isAcceptingProposals()).isTrue();
+      if (count % 10 == 0) {
+        cluster.getDriver(1).proposeCommand();
+      }
+      cluster.runFor(100);
+    }
+  }
+
+  private static void stallDisks(Cluster target, int... ids) {
+    for (int id : ids) {
+      target.getNode(id).setSyncMillis(STALL_MILLIS);
+    }
+  }
+}
