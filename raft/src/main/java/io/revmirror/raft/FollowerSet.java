@@ -93,6 +93,17 @@ final class FollowerSet {
     return progress != null && isHealthy(id) && !progress.isSyncHanging();
   }
 
+  /**
+   * Returns whether {@code id} is a follower that has synced beyond the commit index, or that is
+   * silent and may only lack a link to this leader.
+   */
+  boolean isAheadOrSilent(int id) {
+    FollowerProgress progress = progressById.get(id);
+    return progress != null
+        && (progress.getQuorumMatchIndex() > context.log().getCommitIndex()
+            || !progress.getStatus().active());
+  }
+
   List<RaftStatus.FollowerStatus> getStatuses() {
     return progressById.values().stream().map(FollowerProgress::getStatus).toList();
   }

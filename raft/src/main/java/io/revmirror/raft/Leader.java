@@ -12,11 +12,11 @@ import io.revmirror.raft.model.Membership;
 
 /**
  * The leader of one term. It replicates entries while it syncs them, and counts itself toward a
- * commit only for what it has synced. It resigns when a verified majority stops responding, or
- * needs entries that its disk does not return.
+ * commit only for what it has synced. It resigns when a verified majority stops responding,
+ * needs entries that its disk does not return, or may be the obstacle to another majority.
  *
- * <p>A majority that responds but makes no {@link SyncProgress} is no reason to resign: it still
- * confirms reads, and no other leader could commit. The leader only stops accepting proposals.
+ * <p>A majority that responds but makes no {@link SyncProgress} is by itself no reason to resign: it still
+ * confirms reads, and could not commit under another leader either. The leader only stops accepting proposals.
  */
 final class Leader implements Role {
   private final RaftContext context;
@@ -33,6 +33,7 @@ final class Leader implements Role {
   private long progressCount;
   private long progressNanos;
   private long quorumStallNanos;
+  private long unblockedNanos;
 
   /** Starts the term; {@code coldStartVotes} is empty after a majority election. */
   Leader(RaftContext context, Ballot coldStartVotes) {
@@ -53,6 +54,7 @@ final class Leader implements Role {
     context.onLeaderFound();
     followers.updateMembers();
     progressNanos = context.getNowNanos();
+    unblockedNanos = progressNanos;
     startRound();
   }
 
@@ -146,7 +148,11 @@ final class Leader implements Role {
       return resign();
     }
     updateQuorumStall();
+    long oldCommitIndex = log.getCommitIndex();
     advanceCommitIndex();
+    if (isBlockingOtherMajority(oldCommitIndex)) {
+      return resign();
+    }
     recordCommittedChange();
     recordAnnouncements();
     followers.appendDueBarriers(this);
@@ -179,6 +185,27 @@ final class Leader implements Role {
     }
     return context.timeouts().isReadHanging(context.getNowNanos() - progressNanos)
         && log.getMembership().hasMajority(followers::canFollowerVote);
+  }
+
+  /**
+   * Returns whether commits have stopped, although the followers that sync would be a majority with
+   * the silent ones. The former refuse every pre-vote as long as they hear this leader.
+   *
+   * <p>If the silent followers are down, the resignation gains nothing, but also costs no read:
+   * they may have synced the uncommitted entries, so every read already waits. A leader whose own
+   * disk works waits longer, and stays if it has never committed, so that elections do not repeat.
+   */
+  private boolean isBlockingOtherMajority(long oldCommitIndex) {
+    long commitIndex = log.getCommitIndex();
+    if (commitIndex > oldCommitIndex
+        || commitIndex == log.getLastIndex()
+        || !log.getMembership().hasMajority(followers::isAheadOrSilent)) {
+      unblockedNanos = context.getNowNanos();
+    }
+    long blockedNanos = context.getNowNanos() - unblockedNanos;
+    return log.getDurableIndex() <= commitIndex
+        ? context.timeouts().isStallProlonged(blockedNanos)
+        : hasCommittedInTerm() && context.timeouts().isSyncHanging(blockedNanos);
   }
 
   private Role resign() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.revmirror.raft.simulation.Cluster;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Voters that respond to node 1, the leader, but do not sync. All durations are simulated time. */
@@ -76,6 +77,69 @@ class StalledQuorumTest {
       }
       cluster.runFor(100);
     }
+  }
+
+  @Test
+  void stalledLeaderResignsForAMajorityThatItCannotReach() {
+    cutLinksToLeader(cluster, 3);
+    stallDisks(cluster, 1);
+    assertOtherLeaderCommitsWithin(cluster, 4500);
+  }
+
+  @Test
+  void stalledLeaderResignsBesideASecondStalledNode() {
+    Cluster fiveVoters = Cluster.createSettled(5, 1);
+    cutLinksToLeader(fiveVoters, 5);
+    stallDisks(fiveVoters, 1, 2);
+    assertOtherLeaderCommitsWithin(fiveVoters, 4500);
+  }
+
+  @Test
+  void stalledLeaderResignsBesideALaggingFollower() {
+    Cluster fiveVoters = Cluster.createSettled(5, 1);
+    fiveVoters.getNode(2).crash();
+    for (int count = 0; count < 1000; count++) {
+      fiveVoters.commitCommand();
+    }
+    fiveVoters.getNode(1).setReadMillis(1000);
+    fiveVoters.getNode(2).start();
+    cutLinksToLeader(fiveVoters, 5);
+    stallDisks(fiveVoters, 1);
+    assertOtherLeaderCommitsWithin(fiveVoters, 4500);
+  }
+
+  @Test
+  void leaderResignsIfItsOnlyMajorityIncludesAStalledFollower() {
+    Cluster fiveVoters = Cluster.createSettled(5, 1);
+    cutLinksToLeader(fiveVoters, 4, 5);
+    stallDisks(fiveVoters, 2);
+    assertOtherLeaderCommitsWithin(fiveVoters, 9000);
+  }
+
+  @Test
+  void equallySlowDisksBesideACrashedNodeCauseNoElection() {
+    cluster.getNode(3).crash();
+    cluster.getNode(1).setSyncMillis(6000);
+    cluster.getNode(2).setSyncMillis(5000);
+    for (int count = 0; count < 5; count++) {
+      cluster.commitCommand();
+    }
+    assertThat(leader.getTerm()).isEqualTo(term);
+  }
+
+  private static void assertOtherLeaderCommitsWithin(Cluster target, long limitMillis) {
+    long startMillis = target.getNowMillis();
+    target.getDriver(1).proposeCommand();
+    target.waitForLeaderOtherThan(1);
+    target.commitCommand();
+    assertThat(target.getNowMillis() - startMillis).isLessThan(limitMillis);
+  }
+
+  private static void cutLinksToLeader(Cluster target, int... ids) {
+    target
+        .getNetwork()
+        .dropPackets(packet -> packet.involves(1) && IntStream.of(ids).anyMatch(packet::involves));
+    target.runFor(1000);
   }
 
   private static void stallDisks(Cluster target, int... ids) {
