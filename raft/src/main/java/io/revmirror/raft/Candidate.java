@@ -60,6 +60,13 @@ final class Candidate implements Role {
     return context.coldStart().getRequiredIds(ballot, context.getMembership());
   }
 
+  /** A pending replica whose entry is committed can never have become a voter. */
+  private Set<Integer> getPossibleVoterIds() {
+    Set<Integer> ids = getElectorateIds();
+    ids.removeIf(context.log().getCommittedMembership()::isReplica);
+    return ids;
+  }
+
   @Override
   public int getLeaderId() {
     return Member.NONE;
@@ -115,7 +122,7 @@ final class Candidate implements Role {
         if (hasVerifiedMajority()
             && context
                 .possibleVoters()
-                .isSatisfiedBy(ballot, context.getMembership(), getElectorateIds())) {
+                .isSatisfiedBy(ballot, context.getMembership(), getPossibleVoterIds())) {
           yield new Candidate(context, VoteKind.MAJORITY, ballot);
         }
         yield isColdStartDue() ? new Candidate(context, VoteKind.COLD_START, ballot) : null;

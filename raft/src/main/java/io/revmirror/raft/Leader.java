@@ -12,11 +12,12 @@ import io.revmirror.raft.model.Membership;
 
 /**
  * The leader of one term. It replicates entries while it syncs them, and counts itself toward a
- * commit only for what it has synced. It resigns when a verified majority stops responding,
- * needs entries that its disk does not return, or may be the obstacle to another majority.
+ * commit only for what it has synced. It resigns when a verified majority stops responding, needs
+ * entries that its disk does not return, or may be the obstacle to another majority.
  *
- * <p>A majority that responds but makes no {@link SyncProgress} is by itself no reason to resign: it still
- * confirms reads, and could not commit under another leader either. The leader only stops accepting proposals.
+ * <p>A majority that responds but makes no {@link SyncProgress} is by itself no reason to resign:
+ * it still confirms reads, and could not commit under another leader either. The leader only stops
+ * accepting proposals.
  */
 final class Leader implements Role {
   private final RaftContext context;

@@ -238,7 +238,8 @@ public final class RaftNode {
 
   /**
    * Returns whether the driver should start new proposals. It is false on a follower, during a
-   * leadership transfer, while unsynced entries fill the cache, and after four election timeouts in which no majority has synced toward a commit.
+   * leadership transfer, while unsynced entries fill the cache, and after four election timeouts in
+   * which no majority has synced toward a commit.
    */
   public boolean isAcceptingProposals() {
     return role instanceof Leader leader

@@ -143,6 +143,25 @@ class ReplicaTest {
   }
 
   @Test
+  void leaderCrashBetweenTheEntriesOfAStoppedReplicaBlocksNoElection() {
+    cluster.addEmptyNode();
+    restartFollowers();
+    long index = cluster.getRaft(1).addReplica(4, "node-4");
+    cluster
+        .getNetwork()
+        .dropPackets(
+            packet ->
+                packet.message() instanceof AppendRequest request
+                    && request.previous().index() + request.entries().size() > index);
+    cluster.runUntil(() -> cluster.getRaft(1).getLastPosition().index() > index);
+    cluster.getNode(1).crash();
+    cluster.runFor(10);
+    cluster.getNetwork().clearFilters();
+
+    assertThat(cluster.waitForLeader().getId()).isIn(2, 3);
+  }
+
+  @Test
   void uncommittedAdditionExcusesNoVoter() {
     cluster.addEmptyNode().start();
     cluster.getNetwork().isolateNode(1);

@@ -125,6 +125,10 @@ public final class RaftLog {
     return memberships.getLatestIndex() <= commitIndex;
   }
 
+  public Membership getCommittedMembership() {
+    return memberships.getAt(commitIndex);
+  }
+
   public SnapshotMetadata getSnapshotMetadata(long index) {
     requireDelivered(index);
     return new SnapshotMetadata(getPosition(index), memberships.getAt(index));
