@@ -41,6 +41,7 @@ final class HistorySearch {
   /** Every candidate revision up to this one has been read. */
   private long searchedRevision;
 
+  private volatile boolean isCanceled;
   private long foundRevision;
   private boolean hasSeenOpening;
   private boolean hasSeenPredecessor;
@@ -80,6 +81,11 @@ final class HistorySearch {
     return scan.handle((_, error) -> buildReply(error));
   }
 
+  /** Thread-safe. Ends the scan at its next batch. The reply must then be discarded. */
+  void cancel() {
+    isCanceled = true;
+  }
+
   /** The acknowledgement is committed, so the scan ends before any entry that is not. */
   private boolean searchMetadata(ChangeBatch batch) {
     for (SessionChange change : BatchMetadata.decode(batch).sessionChanges()) {
@@ -98,6 +104,9 @@ final class HistorySearch {
   }
 
   private boolean searchBatch(ChangeBatch batch) {
+    if (isCanceled) {
+      return false;
+    }
     if (batch.getBaseRevision() <= searchedRevision) {
       searchedRevision = batch.getRevision();
     }

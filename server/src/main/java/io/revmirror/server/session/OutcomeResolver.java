@@ -6,6 +6,7 @@ import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.commit.Resolved;
 import io.revmirror.protocol.read.SkippedRange;
+import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.server.batch.BatchWaiter;
 import io.revmirror.server.batch.Batcher;
 import io.revmirror.server.batch.DeferredReply;
@@ -13,7 +14,6 @@ import io.revmirror.server.state.ReplicatedState;
 import io.revmirror.server.state.Session;
 import io.revmirror.server.stream.History;
 import io.revmirror.server.validation.PendingState;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /**
@@ -21,15 +21,11 @@ import java.util.function.Consumer;
  * and every answer waits for a log entry, so no answer can be contradicted later.
  */
 public final class OutcomeResolver {
-  private static final int MAX_CONCURRENT_SEARCHES = 16;
-
   private final ReplicatedState state;
   private final PendingState pending;
   private final PendingSessions sessions;
   private final Batcher batcher;
-  private final History history;
-  private final Executor coreLoop;
-  private int searchCount;
+  private final HistorySearches searches;
 
   public OutcomeResolver(
       ReplicatedState state,
@@ -37,13 +33,12 @@ public final class OutcomeResolver {
       PendingSessions sessions,
       Batcher batcher,
       History history,
-      Executor coreLoop) {
+      EventLoop coreLoop) {
     this.state = state;
     this.pending = pending;
     this.sessions = sessions;
     this.batcher = batcher;
-    this.history = history;
-    this.coreLoop = coreLoop;
+    this.searches = new HistorySearches(history, coreLoop);
   }
 
   public void resolveOutcome(TransactionId id, Consumer<Message> receiver) {
@@ -68,14 +63,14 @@ public final class OutcomeResolver {
     }
     Session session = sessions.findSession(id);
     if (session == null) {
-      searchAfterCommit(HistorySearch.ofExpiredSession(id, pending.getRevision()), receiver);
+      searchAfterCommit(id, HistorySearch.ofExpiredSession(id, pending.getRevision()), receiver);
       return;
     }
     Session.Outcome outcome = session.findOutcome(id.sequence());
     if (outcome != null) {
       replyAfterCommit(new Resolved(outcome.isCommitted(), outcome.revision()), receiver);
     } else if (id.sequence() <= session.getWatermark()) {
-      searchAfterCommit(HistorySearch.ofAcknowledged(id, session), receiver);
+      searchAfterCommit(id, HistorySearch.ofAcknowledged(id, session), receiver);
     } else {
       sessions.fenceWithinLimits(session, id);
       replyAfterCommit(new Resolved(false, 0), receiver);
@@ -86,25 +81,9 @@ public final class OutcomeResolver {
     batcher.awaitOpenBatch(new DeferredReply(receiver, reply, false));
   }
 
-  private void searchAfterCommit(HistorySearch search, Consumer<Message> receiver) {
-    batcher.awaitOpenBatch(BatchWaiter.of(() -> startSearch(search, receiver), receiver));
-  }
-
-  private void startSearch(HistorySearch search, Consumer<Message> receiver) {
-    if (searchCount == MAX_CONCURRENT_SEARCHES) {
-      receiver.accept(
-          new Failure(ErrorCode.OVERLOADED, searchCount + " history searches are running"));
-      return;
-    }
-    searchCount++;
-    var _ =
-        search
-            .start(history)
-            .thenAcceptAsync(
-                reply -> {
-                  searchCount--;
-                  receiver.accept(reply);
-                },
-                coreLoop);
+  private void searchAfterCommit(
+      TransactionId id, HistorySearch search, Consumer<Message> receiver) {
+    batcher.awaitOpenBatch(
+        BatchWaiter.of(() -> searches.awaitReply(id, search, receiver), receiver));
   }
 }

@@ -9,6 +9,7 @@ import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
+import io.revmirror.protocol.Message;
 import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.commit.Guard;
 import io.revmirror.protocol.commit.ResolveRequest;
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class CommitOutcomeTest {
   private static final Resolved NOT_COMMITTED = new Resolved(false, 0);
+  private static final int SLOW_BATCH_COUNT = 19;
 
   @AutoClose private final TestLeader leader = new TestLeader(TestLeader.CONFIG);
   private final TestSession session = new TestSession(leader);
@@ -101,6 +103,51 @@ class CommitOutcomeTest {
         .isIn(ErrorCode.OUTCOME_UNKNOWN, ErrorCode.NOT_LEADER);
     assertThat(((CommitException) read.exceptionNow()).getCode()).isEqualTo(ErrorCode.NOT_LEADER);
     assertThat(leader.resolveOutcome(put.getId())).isEqualTo(NOT_COMMITTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void repeatedRequestsShareASearchThatOutlastsThem(int gapSeconds) {
+    long revision = leader.getView().getRevision() + SLOW_BATCH_COUNT;
+    TransactionId id = commitAfterSlowHistory();
+    Message reply = null;
+    for (int count = 0; count < 20 && !(reply instanceof Resolved); count++) {
+      reply = resolveWithinReplyTimeout(id);
+      leader.advanceTime(Duration.ofSeconds(gapSeconds));
+    }
+
+    assertThat(reply).isEqualTo(new Resolved(true, revision));
+    assertThat(leader.getScannedBatchCount()).isEqualTo(SLOW_BATCH_COUNT);
+  }
+
+  @Test
+  void searchEndsAfterItsLastRequest() {
+    assertFailure(resolveWithinReplyTimeout(commitAfterSlowHistory()), ErrorCode.OVERLOADED);
+    leader.advanceTime(Duration.ofMinutes(1));
+
+    assertThat(leader.getScannedBatchCount()).isLessThanOrEqualTo(7);
+  }
+
+  /** Returns an acknowledged id whose search takes {@link #SLOW_BATCH_COUNT} seconds. */
+  private TransactionId commitAfterSlowHistory() {
+    for (int count = 1; count < SLOW_BATCH_COUNT; count++) {
+      session.beginTransaction().putRow("a", "value " + count).expectCommit();
+    }
+    var last = session.beginTransaction().putRow("last", "");
+    last.expectCommit();
+    raiseWatermark();
+    leader.setScanTimePerBatch(Duration.ofSeconds(1));
+    return last.getId();
+  }
+
+  private Message resolveWithinReplyTimeout(TransactionId id) {
+    var reply = leader.submit(0, new ResolveRequest(id));
+    leader.commitAll();
+    for (int count = 0; count < 30 && !reply.isDone(); count++) {
+      leader.advanceTime(Duration.ofMillis(100));
+    }
+    assertThat(reply).isDone();
+    return reply.resultNow();
   }
 
   @Test

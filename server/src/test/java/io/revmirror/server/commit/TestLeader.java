@@ -25,6 +25,7 @@ import io.revmirror.server.validation.WritePreparer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -43,6 +44,8 @@ final class TestLeader implements History, AutoCloseable {
   private ReplicatedState state;
   private CommitPipeline pipeline;
   private Duration evaluationTime = Duration.ZERO;
+  private Duration scanTimePerBatch = Duration.ZERO;
+  private int scannedBatchCount;
   private int evaluationCount;
   private int largestProposalBytes;
   private long proposedBytes;
@@ -73,6 +76,15 @@ final class TestLeader implements History, AutoCloseable {
   void setPublicationPaused(boolean paused) {
     isPublicationPaused = paused;
     engine.publish();
+  }
+
+  void setScanTimePerBatch(Duration duration) {
+    scanTimePerBatch = duration;
+  }
+
+  /** Counts only the batches of scans that take time. */
+  int getScannedBatchCount() {
+    return scannedBatchCount;
   }
 
   ManualRuntime getRuntime() {
@@ -218,14 +230,35 @@ final class TestLeader implements History, AutoCloseable {
   @Override
   public CompletableFuture<Void> scan(
       long afterRevision, long throughRevision, Predicate<ChangeBatch> visitor) {
-    for (ChangeBatch batch : history) {
-      boolean isInRange =
-          batch.getRevision() > afterRevision && batch.getBaseRevision() < throughRevision;
-      if (batch.hasCommits() && isInRange && !visitor.test(batch)) {
-        break;
-      }
+    List<ChangeBatch> batches =
+        history.stream()
+            .filter(batch -> batch.hasCommits() && batch.getRevision() > afterRevision)
+            .filter(batch -> batch.getBaseRevision() < throughRevision)
+            .toList();
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    if (scanTimePerBatch.isZero()) {
+      var _ = batches.stream().allMatch(visitor);
+      result.complete(null);
+    } else {
+      scheduleScanStep(batches.iterator(), visitor, result);
     }
-    return CompletableFuture.completedFuture(null);
+    return result;
+  }
+
+  private void scheduleScanStep(
+      Iterator<ChangeBatch> batches,
+      Predicate<ChangeBatch> visitor,
+      CompletableFuture<Void> result) {
+    runtime.schedule(
+        scanTimePerBatch.toNanos(),
+        () -> {
+          scannedBatchCount++;
+          if (batches.hasNext() && visitor.test(batches.next())) {
+            scheduleScanStep(batches, visitor, result);
+          } else {
+            result.complete(null);
+          }
+        });
   }
 
   @Override
