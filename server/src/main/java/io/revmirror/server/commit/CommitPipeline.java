@@ -348,6 +348,11 @@ public final class CommitPipeline {
     scheduler.setPaused(paused);
   }
 
+  /** Makes a paused pipeline refuse the waiting requests with {@code NO_QUORUM} (P9). */
+  public void setQuorumLost(boolean isLost) {
+    scheduler.setQuorumLost(isLost);
+  }
+
   /** Answers every request: as unknown if it was proposed, and otherwise with {@code refusal}. */
   public void close(ErrorCode refusal) {
     if (scheduler.isClosed()) {

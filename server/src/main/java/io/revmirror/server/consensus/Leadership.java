@@ -143,6 +143,7 @@ public final class Leadership {
       pipeline.setClusterUpgraded(raft.getMembership().isUpgraded());
       pipeline.setWriteRestriction(restriction);
       pipeline.setPaused(!raft.isAcceptingProposals());
+      pipeline.setQuorumLost(raft.isWriteQuorumLost());
     }
   }
 

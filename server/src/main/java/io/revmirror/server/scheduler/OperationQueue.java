@@ -1,5 +1,6 @@
 package io.revmirror.server.scheduler;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.protocol.ErrorCode;
@@ -7,6 +8,7 @@ import io.revmirror.protocol.Failure;
 import io.revmirror.server.decision.Operation;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A fair queue of operations that refuses those that have waited too long. */
 abstract class OperationQueue<T extends Operation> {
@@ -26,18 +28,19 @@ abstract class OperationQueue<T extends Operation> {
     this.fairQueue = new FairQueue<>(quantumNanos);
   }
 
-  final void refuseOverdueOperations(long nowNanos) {
+  /** With {@code outageRefusal}, every queued operation is overdue. */
+  final void refuseOverdueOperations(long nowNanos, @Nullable Failure outageRefusal) {
     List<Operation> overdue = new ArrayList<>();
     for (Flow<T> flow : fairQueue.getFlows()) {
       while (overdue.size() < MAX_REFUSALS_PER_TICK
           && !flow.isEmpty()
-          && flow.getWaitNanos(nowNanos) > MAX_WAIT_NANOS) {
+          && (outageRefusal != null || flow.getWaitNanos(nowNanos) > MAX_WAIT_NANOS)) {
         overdue.add(flow.removeFirst());
         flow.markUsed(nowNanos);
       }
     }
     fairQueue.removeIdleFlows(nowNanos);
-    overdue.forEach(operation -> operation.refuse(OVERLOADED));
+    overdue.forEach(operation -> operation.refuse(requireNonNullElse(outageRefusal, OVERLOADED)));
   }
 
   void close(Failure refusal) {

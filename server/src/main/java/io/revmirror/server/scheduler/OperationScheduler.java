@@ -1,5 +1,6 @@
 package io.revmirror.server.scheduler;
 
+import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.runtime.Cancellable;
 import io.revmirror.protocol.runtime.Environment;
@@ -31,6 +32,11 @@ public final class OperationScheduler {
 
   private static final long TIMER_SLACK_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
 
+  private static final Failure NO_QUORUM =
+      new Failure(
+          ErrorCode.NO_QUORUM,
+          "no majority of the voters can store writes: their disks are stalled, or they are catching up");
+
   private final Queue<Operation> priorityOperations = new ArrayDeque<>();
   private final InlineQueue inlineQueue;
   private final WorkerQueue workerQueue;
@@ -43,6 +49,7 @@ public final class OperationScheduler {
   private @Nullable Cancellable timer;
   private long timerNanos;
   private boolean isPaused;
+  private boolean isQuorumLost;
 
   /** The answer to all operations after {@link #close}. */
   private @Nullable Failure closeRefusal;
@@ -77,8 +84,9 @@ public final class OperationScheduler {
 
   /** Refuses the operations that have waited too long. Call it periodically. */
   public void tick() {
-    inlineQueue.refuseOverdueOperations(environment.nanoTime());
-    workerQueue.refuseOverdueOperations(environment.nanoTime());
+    Failure outageRefusal = isQuorumLost ? NO_QUORUM : null;
+    inlineQueue.refuseOverdueOperations(environment.nanoTime(), outageRefusal);
+    workerQueue.refuseOverdueOperations(environment.nanoTime(), outageRefusal);
     scheduleTask();
   }
 
@@ -91,6 +99,11 @@ public final class OperationScheduler {
   public void setPaused(boolean paused) {
     isPaused = paused;
     scheduleTask();
+  }
+
+  /** While it is set, each {@link #tick} refuses what is queued. The scheduler must be paused. */
+  public void setQuorumLost(boolean isLost) {
+    isQuorumLost = isLost;
   }
 
   public boolean isClosed() {

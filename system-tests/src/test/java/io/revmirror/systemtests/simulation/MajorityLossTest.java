@@ -9,7 +9,12 @@ import io.revmirror.client.Client;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.Table;
+import io.revmirror.engine.batch.CommitAuthor;
+import io.revmirror.engine.model.Lease;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.server.commit.LeaseManager.LeaseCaller;
+import io.revmirror.server.service.StoreService;
+import io.revmirror.server.validation.CommitException;
 import io.revmirror.testkit.ApplicationThread;
 import io.revmirror.testkit.Machine;
 import java.io.IOException;
@@ -74,6 +79,64 @@ class MajorityLossTest {
     assertThat(((RevmirrorException) put.exceptionNow()).getCode()).isEqualTo(ErrorCode.NO_QUORUM);
     fleet.scheduler.runFor(SECONDS.toNanos(5));
     assertThat(runTask(this::incrementCount)).isEqualTo(1);
+  }
+
+  @Test
+  void writesAreRefusedAndReadsAnsweredWhileTheDisksOfAMajorityAreStalled() {
+    StoreService leader = fleet.getNode(getLeaderId()).getService().join();
+    List<Integer> stalledIds = fleet.getFollowerIds().subList(0, 3);
+    setDisksStalled(stalledIds, true);
+    CompletableFuture<?> acceptedPut = startTask(() -> client.put(ROWS, "accepted", ""));
+    fleet.scheduler.runForMillis(2000);
+    CompletableFuture<?> heldPut = startTask(() -> client.put(ROWS, "count", "100"));
+    fleet.scheduler.runForMillis(1700);
+    assertNoQuorum(heldPut);
+
+    Client newClient =
+        fleet.configureBuilder(StoreClient.builder(), machine.getProcess()).connect();
+    assertThat(runTask(() -> newClient.read(view -> view.get(ROWS, "count")).value()))
+        .contains("0");
+    CompletableFuture<?> put = startTask(() -> client.put(ROWS, "count", "100"));
+    CompletableFuture<?> firstPut = startTask(() -> newClient.put(ROWS, "count", "100"));
+    LeaseCaller caller =
+        new LeaseCaller(-2, Lease.UNRESTRICTED_SCOPE_ID, CommitAuthor.STORE, () -> {});
+    Lease lease = new Lease(1, 1, /* ttlSeconds= */ 60, caller.scopeId(), /* isEnding= */ false);
+    CompletableFuture<?> grant = leader.changeLeases(leases -> leases.grantLease(caller, lease));
+    fleet.scheduler.runForMillis(100);
+    assertNoQuorum(put);
+    assertNoQuorum(firstPut);
+    assertThat(grant).isCompletedExceptionally();
+    assertThat(((CommitException) grant.exceptionNow()).getCode()).isEqualTo(ErrorCode.NO_QUORUM);
+
+    setDisksStalled(stalledIds, false);
+    fleet.scheduler.runForMillis(1000);
+    assertThat(acceptedPut).isCompleted();
+    assertThat(runTask(this::incrementCount)).isEqualTo(1);
+  }
+
+  @Test
+  void diskStallOfThreeSecondsFailsNoWrite() {
+    setDisksStalled(fleet.getFollowerIds(), true);
+    List<CompletableFuture<?>> puts = new ArrayList<>();
+    for (int count = 0; count < 30; count++) {
+      puts.add(startTask(() -> client.put(ROWS, "row", "")));
+      fleet.scheduler.runForMillis(100);
+    }
+    setDisksStalled(fleet.getFollowerIds(), false);
+    fleet.scheduler.runForMillis(1000);
+
+    assertThat(puts).allSatisfy(put -> assertThat(put).isCompleted());
+  }
+
+  private void setDisksStalled(List<Integer> nodeIds, boolean isStalled) {
+    nodeIds.forEach(
+        nodeId -> fleet.getNodeMachine(nodeId).getProcess().setPoolPaused("log-writer", isStalled));
+  }
+
+  private static void assertNoQuorum(CompletableFuture<?> write) {
+    assertThat(write).isCompletedExceptionally();
+    assertThat(((RevmirrorException) write.exceptionNow()).getCode())
+        .isEqualTo(ErrorCode.NO_QUORUM);
   }
 
   @Test

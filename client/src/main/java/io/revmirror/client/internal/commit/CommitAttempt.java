@@ -203,7 +203,7 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
       return;
     }
     callResult.markNotCommitted();
-    if (isLeaderFailure(failure)) {
+    if (isWriteRetryable(failure)) {
       return;
     }
     // A session belongs to the rights of the certificate that opened it, which may have changed.

@@ -92,6 +92,14 @@ abstract class LeaderCall<T> {
     };
   }
 
+  /**
+   * Returns whether a write that {@code failure} has not saved waits for a leader that accepts it.
+   * A leader answers {@code NO_QUORUM} only once an outage has outlasted a failover (P9).
+   */
+  static boolean isWriteRetryable(RpcException failure) {
+    return isLeaderFailure(failure) && failure.getCode() != ErrorCode.NO_QUORUM;
+  }
+
   /** Sends the next request to {@code leader}, if the operation is ready to. */
   abstract void sendNextRequest(RpcConnection leader);
 

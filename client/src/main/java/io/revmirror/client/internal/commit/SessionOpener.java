@@ -60,7 +60,7 @@ final class SessionOpener {
         && nanoClock.getAsLong() - lastActivityNanos <= MAX_IDLE_NANOS) {
       return session;
     }
-    if (failure != null && !LeaderCall.isLeaderFailure(failure)) {
+    if (failure != null && !LeaderCall.isWriteRetryable(failure)) {
       throw Failures.fromRpc(failure);
     }
     if (failure == null && !leader.equals(pendingLeader)) {
