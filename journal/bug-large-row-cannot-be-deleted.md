@@ -9,7 +9,7 @@ Cause: the limit on a commit bounds the change of a row's entries, and not their
 
 | Rule | Where |
 |---|---|
-| No write or index build grows a row's entries beyond 8 MiB in all indexes together. A larger row of an earlier release can still be updated without growing. | `IndexDeriver`, `BackfillStep` |
+| No write or index build grows a row's entries beyond 8 MiB in all indexes together. A larger row of an earlier release can still be updated, but cannot cross 24 MiB. | `IndexDeriver`, `BackfillStep` |
 | `max-commit-bytes` counts neither the largest deletion of a commit, nor its first deleted key and range. Such a commit has at most 24 MiB, which fits the frames of 0.6.0. | `CommitBudget` |
 | Beyond 24 MiB, the deleting commit restarts the builds of the non-unique indexes with the most entries of that row. | `CatalogChange.ofOversizedRow` |
 | A row whose deletion is rejected even alone is skipped, and retried separately for at most a tenth of the worker's time. | `RejectedRows`, `LeaseRevocation` |
@@ -21,6 +21,8 @@ Cause: the limit on a commit bounds the change of a row's entries, and not their
 | A change that tells each reader to derive the entries | Mirrors and backups of 0.6.0 cannot decode it. |
 | A limit of 24 MiB for new rows too | Ordinary use could then produce commits that take longer to replicate than the election timeout. |
 | Rebuilding unique indexes too | They would admit duplicates meanwhile. |
+
+Wrong guess: that such a row needs no growth. On a cluster that 0.6.0 had loaded, the first version refused to give it an expiry time, which is one more entry.
 
 ## Cost
 

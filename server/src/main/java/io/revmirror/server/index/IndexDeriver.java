@@ -178,11 +178,21 @@ public final class IndexDeriver {
       }
     }
     if (maxEntryBytes > Limits.MAX_ROW_ENTRY_BYTES && newRow != null) {
-      long entryBytes = countEntryBytes(newRow);
-      // A row that an earlier release let exceed the limit can still be updated.
-      if (oldRow == null || entryBytes > countEntryBytes(oldRow)) {
-        requireEntryBytes(key, entryBytes);
-      }
+      requireDeletableRow(oldRow, newRow);
+    }
+  }
+
+  /**
+   * A row that an earlier release let exceed the limit can still get entries, such as an expiry
+   * time, unless its deletion would then start to need the rebuild of an index.
+   */
+  private void requireDeletableRow(@Nullable StoredRow oldRow, StoredRow newRow) {
+    long oldBytes = oldRow == null ? 0 : countEntryBytes(oldRow);
+    long newBytes = countEntryBytes(newRow);
+    if (oldBytes <= Limits.MAX_ROW_ENTRY_BYTES
+        || (oldBytes <= Limits.MAX_DELETION_COMMIT_BYTES
+            && newBytes > Limits.MAX_DELETION_COMMIT_BYTES)) {
+      requireEntryBytes(newRow.key(), newBytes);
     }
   }
 

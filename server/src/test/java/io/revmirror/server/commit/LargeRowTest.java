@@ -168,8 +168,22 @@ class LargeRowTest {
     startLeader(8 << 20, 3, false);
     inheritLargeRow(4);
 
-    session.beginTransaction().putRow(LARGE_KEY, formatValue(4) + " ").expectCommit();
+    session
+        .beginTransaction()
+        .putRow(LARGE_KEY, formatValue(4).replace("]", ",'added']"))
+        .expectCommit();
     session.beginTransaction().putRow(LARGE_KEY, formatValue(3)).expectCommit();
+  }
+
+  @Test
+  void rowOfAnEarlierReleaseCannotOutgrowItsDeletion() {
+    startLeader(8 << 20, 4, false);
+    inheritLargeRow(5);
+
+    session
+        .beginTransaction()
+        .putRow(LARGE_KEY, formatValue(6).replace("]", ",'a','b','c','d','e']"))
+        .expectFailure(ErrorCode.INVALID_VALUE);
   }
 
   @Test
