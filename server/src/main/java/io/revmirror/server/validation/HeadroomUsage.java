@@ -8,7 +8,7 @@ package io.revmirror.server.validation;
  */
 final class HeadroomUsage {
   /** They free nothing, and each adds at most 8 KiB to a log that may have no room to shrink. */
-  private static final int MAX_ABSENT_DELETE_COUNT = 1024;
+  private static final int MAX_ABSENT_DELETE_COUNT = 2048;
 
   /** What all commits together may add to the log while one checkpoint is overdue. */
   private static final int MAX_OVERDUE_LOG_BYTES = 2 << 20;
@@ -20,9 +20,12 @@ final class HeadroomUsage {
   private static final int MAX_COMMIT_BYTES = 64 << 10;
 
   private final PrefixUsage newRowUsage = new PrefixUsage();
+  private final PrefixUsage growthUsage = new PrefixUsage();
   private final PrefixUsage overdueLogUsage = new PrefixUsage();
   private final PrefixUsage reserveUsage = new PrefixUsage();
-  private int absentDeleteCount;
+
+  /** It counts deletes instead of bytes. */
+  private final PrefixUsage absentDeleteUsage = new PrefixUsage();
 
   /** Counts a commit while a checkpoint is overdue, and returns true unless it exceeds a limit. */
   boolean tryAddLogBytes(byte[] key, long logBytes) {
@@ -40,31 +43,43 @@ final class HeadroomUsage {
   }
 
   /** Counts deletes that find no row and no headroom, and returns true unless they are too many. */
-  boolean tryAddAbsentDeletes(int count) {
-    if (count > MAX_ABSENT_DELETE_COUNT - absentDeleteCount) {
-      return false;
-    }
-    absentDeleteCount += count;
-    return true;
+  boolean tryAddAbsentDeletes(byte[] key, int count) {
+    return absentDeleteUsage.tryAddBytes(key, count, MAX_ABSENT_DELETE_COUNT);
   }
 
   /** Renews the limits that apply without headroom. */
   void clearReserve() {
     reserveUsage.clear();
-    absentDeleteCount = 0;
+    absentDeleteUsage.clear();
   }
 
   /** Counts a new row and returns true, unless the prefix of {@code key} has taken its share. */
   boolean tryAddRow(byte[] key, long growthBytes, long headroomBytes) {
-    if (newRowUsage.getBytes(key) >= headroomBytes) {
+    return tryAddToShare(newRowUsage, key, growthBytes, headroomBytes);
+  }
+
+  /** Like {@link #tryAddRow} for existing rows, which a prefix's inserts must not block. */
+  boolean tryAddGrowth(byte[] key, long growthBytes, long headroomBytes) {
+    return growthBytes <= 0 || tryAddToShare(growthUsage, key, growthBytes, headroomBytes);
+  }
+
+  private static boolean tryAddToShare(
+      PrefixUsage usage, byte[] key, long growthBytes, long headroomBytes) {
+    if (usage.getBytes(key) >= headroomBytes) {
       return false;
     }
-    newRowUsage.addBytes(key, growthBytes);
+    usage.addBytes(key, growthBytes);
     return true;
+  }
+
+  /** Returns freed bytes to the share of a prefix, so that rows may grow and shrink in turn. */
+  void recordShrinkage(byte[] key, long freedBytes) {
+    growthUsage.addBytes(key, -Math.min(freedBytes, growthUsage.getBytes(key)));
   }
 
   void clear() {
     newRowUsage.clear();
+    growthUsage.clear();
     clearReserve();
   }
 }

@@ -18,6 +18,9 @@ final class PrefixUsage {
   }
 
   void addBytes(byte[] key, long byteCount) {
+    if (byteCount == 0) {
+      return;
+    }
     String prefix = extractPrefix(key);
     if (bytesByPrefix.size() < MAX_PREFIX_COUNT || bytesByPrefix.containsKey(prefix)) {
       bytesByPrefix.merge(prefix, byteCount, Long::sum);

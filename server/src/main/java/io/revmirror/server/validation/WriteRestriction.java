@@ -125,8 +125,12 @@ public record WriteRestriction(
         && !tryUseReserve(commit, growth, usage)) {
       return new CommitException(CHECKPOINT_OVERDUE);
     }
-    return checkFreeSpace(
-        firstKey, estimateLogBytes(commit, LOGGED_DELETE_OVERHEAD_BYTES), freeSpace);
+    CommitException refusal =
+        checkFreeSpace(firstKey, estimateLogBytes(commit, LOGGED_DELETE_OVERHEAD_BYTES), freeSpace);
+    if (refusal == null && growth.byteCount() < 0) {
+      usage.recordShrinkage(firstKey, -growth.byteCount());
+    }
+    return refusal;
   }
 
   /**
@@ -163,13 +167,21 @@ public record WriteRestriction(
     if (growth.maxGrownRowBytes() > maxRowBytes) {
       return false;
     }
-    byte[] createdKey = growth.createdKey();
+    RowChange first = commit.rowChanges().getFirst();
     return growth.byteCount() <= maxGrowthBytes
-        || (hasHeadroom()
-            && growth.isSmallUpdate()
-            && (createdKey == null
-                || usage.tryAddRow(createdKey, growth.byteCount(), headroomBytes)))
-        || (growth.putKey() == null && usage.tryAddAbsentDeletes(commit.rowChanges().size()));
+        || (hasHeadroom() && growth.isSmallUpdate() && tryUseHeadroom(growth, usage))
+        || (growth.putKey() == null
+            && usage.tryAddAbsentDeletes(
+                first.absentRange() == null ? first.key() : first.absentRange().from(),
+                commit.rowChanges().size()));
+  }
+
+  private boolean tryUseHeadroom(Growth growth, HeadroomUsage usage) {
+    byte[] createdKey = growth.createdKey();
+    byte[] putKey = growth.putKey();
+    return createdKey != null
+        ? usage.tryAddRow(createdKey, growth.byteCount(), headroomBytes)
+        : putKey == null || usage.tryAddGrowth(putKey, growth.byteCount(), headroomBytes);
   }
 
   private boolean tryUseReserve(ChangeSet commit, Growth growth, HeadroomUsage usage) {

@@ -7,6 +7,8 @@ import static org.assertj.core.api.InstanceOfAssertFactories.INTEGER;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.Keys;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.commit.Committed;
@@ -17,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -233,6 +236,32 @@ class WriteRestrictionTest {
 
       assertThat(replies).allMatch(reply -> reply.resultNow() instanceof Committed);
     }
+  }
+
+  @Test
+  void growingRowsTakeOnlyTheShareOfTheirPrefix() {
+    session.beginTransaction().putRow("devices/1", "").putRow("devices/2", "").expectCommit();
+    leader.getPipeline().setWriteRestriction(new WriteRestriction("full", 0, 1 << 20, 200));
+    String note = "x".repeat(200);
+    session.beginTransaction().putRow("devices/1", note).expectCommit();
+
+    session.beginTransaction().putRow("devices/2", note).expectFailure(QUOTA_EXCEEDED);
+
+    beginInsert("revoked/ann").expectCommit();
+    session.beginTransaction().putRow("devices/1", "").expectCommit();
+    session.beginTransaction().putRow("devices/2", note).expectCommit();
+  }
+
+  @Test
+  void absentDeletesOfOnePrefixLeaveRoomForAPrefixDeletion() {
+    setDiskHeadroom(0, false);
+    IntStream.range(0, 1024).forEach(_ -> beginDeletion("sessions/", 1).call());
+    beginDeletion("sessions/", 1).expectFailure(QUOTA_EXCEEDED);
+
+    session
+        .beginTransaction()
+        .addWrite(new Write.DeleteAbsentKeys(KeyRange.ofPrefix(Keys.fromString("grants/ann/"))))
+        .expectCommit();
   }
 
   @Test
