@@ -1,6 +1,5 @@
 package io.revmirror.client.internal;
 
-import io.revmirror.client.internal.sync.StreamPosition;
 import io.revmirror.protocol.cluster.ClusterHistory;
 import java.nio.file.Path;
 

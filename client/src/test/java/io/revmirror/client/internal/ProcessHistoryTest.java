@@ -3,7 +3,6 @@ package io.revmirror.client.internal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.client.internal.ProcessHistory.ClusterState;
-import io.revmirror.client.internal.sync.StreamPosition;
 import io.revmirror.protocol.cluster.ClusterHistory;
 import io.revmirror.protocol.cluster.ClusterHistory.Epoch;
 import io.revmirror.protocol.read.SkippedRange;

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.Futures;
-import io.revmirror.client.internal.sync.StreamPosition;
+import io.revmirror.client.internal.StreamPosition;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.batch.ChangeBatch;

@@ -1,6 +1,6 @@
 package io.revmirror.client.internal.cache;
 
-import io.revmirror.client.internal.sync.StreamPosition;
+import io.revmirror.client.internal.StreamPosition;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.codec.MalformedDataException;

@@ -1,6 +1,6 @@
 package io.revmirror.client.internal.cache;
 
-import io.revmirror.client.internal.sync.StreamPosition;
+import io.revmirror.client.internal.StreamPosition;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.codec.ByteWriter;

@@ -1,7 +1,7 @@
 package io.revmirror.client.internal.feed;
 
 import io.revmirror.client.FeedPosition;
-import io.revmirror.client.internal.sync.StreamPosition;
+import io.revmirror.client.internal.StreamPosition;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 

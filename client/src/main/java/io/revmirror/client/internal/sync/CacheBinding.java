@@ -2,6 +2,7 @@ package io.revmirror.client.internal.sync;
 
 import io.revmirror.client.internal.CachedPosition;
 import io.revmirror.client.internal.ProcessHistory;
+import io.revmirror.client.internal.StreamPosition;
 import io.revmirror.client.internal.cache.SnapshotCache;
 import io.revmirror.protocol.cluster.ClusterHistory;
 import java.nio.file.Path;

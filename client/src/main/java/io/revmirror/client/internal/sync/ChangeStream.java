@@ -9,6 +9,7 @@ import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.Futures;
 import io.revmirror.client.internal.ProcessHistory;
+import io.revmirror.client.internal.StreamPosition;
 import io.revmirror.client.internal.cluster.ClusterConnections;
 import io.revmirror.client.internal.cluster.NodeLink;
 import io.revmirror.engine.model.Scope;

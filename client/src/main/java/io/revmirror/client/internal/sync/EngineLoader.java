@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.client.internal.ClientContext;
+import io.revmirror.client.internal.StreamPosition;
 import io.revmirror.client.internal.cache.CacheWriter;
 import io.revmirror.client.internal.cache.SnapshotCache;
 import io.revmirror.client.internal.cluster.ClusterConnections;

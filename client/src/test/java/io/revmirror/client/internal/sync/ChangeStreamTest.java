@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.internal.ScriptedCluster;
 import io.revmirror.client.internal.ScriptedNode;
+import io.revmirror.client.internal.StreamPosition;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;

@@ -3,8 +3,8 @@ package io.revmirror.systemtests.faults.inject;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.revmirror.client.admin.RecoveryOptions;
+import io.revmirror.client.internal.StreamPosition;
 import io.revmirror.client.internal.sync.ChangeStream;
-import io.revmirror.client.internal.sync.StreamPosition;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeCursor;
 import io.revmirror.engine.model.CommitOrigin;

@@ -1,11 +1,11 @@
 package io.revmirror.client.internal.history;
 
 import io.revmirror.client.FeedPosition;
+import io.revmirror.client.internal.StreamPosition;
 import io.revmirror.client.internal.feed.CommitSource;
 import io.revmirror.client.internal.feed.FeedFilter;
 import io.revmirror.client.internal.feed.FeedPositions;
 import io.revmirror.client.internal.feed.RawCommit;
-import io.revmirror.client.internal.sync.StreamPosition;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeCursor;
 import java.io.IOException;

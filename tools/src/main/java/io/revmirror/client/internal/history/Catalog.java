@@ -4,7 +4,7 @@ import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.history.model.BackupSchedule;
 import io.revmirror.client.history.model.HistoryGap;
 import io.revmirror.client.internal.Failures;
-import io.revmirror.client.internal.sync.StreamPosition;
+import io.revmirror.client.internal.StreamPosition;
 import io.revmirror.engine.disk.Disk;
 import io.revmirror.engine.disk.DiskFile;
 import io.revmirror.protocol.ErrorCode;

@@ -1,4 +1,4 @@
-package io.revmirror.client.internal.sync;
+package io.revmirror.client.internal;
 
 import io.revmirror.protocol.cluster.ClusterHistory;
 import java.util.UUID;
