@@ -94,14 +94,13 @@ final class FollowerSet {
   }
 
   /**
-   * Returns whether {@code id} is a follower that has synced beyond the commit index, or that is
-   * silent and may only lack a link to this leader.
+   * Returns whether {@code id} is a follower that has synced {@code index}, or that is silent and
+   * may only lack a link to this leader.
    */
-  boolean isAheadOrSilent(int id) {
+  boolean hasSyncedOrIsSilent(int id, long index) {
     FollowerProgress progress = progressById.get(id);
     return progress != null
-        && (progress.getQuorumMatchIndex() > context.log().getCommitIndex()
-            || !progress.getStatus().active());
+        && (progress.getQuorumMatchIndex() >= index || !progress.getStatus().active());
   }
 
   List<RaftStatus.FollowerStatus> getStatuses() {

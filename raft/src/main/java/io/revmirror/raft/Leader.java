@@ -198,13 +198,15 @@ final class Leader implements Role {
    */
   private boolean isBlockingOtherMajority(long oldCommitIndex) {
     long commitIndex = log.getCommitIndex();
+    long nextCommitIndex = Math.max(commitIndex + 1, termStartIndex);
     if (commitIndex > oldCommitIndex
         || commitIndex == log.getLastIndex()
-        || !log.getMembership().hasMajority(followers::isAheadOrSilent)) {
+        || !log.getMembership()
+            .hasMajority(id -> followers.hasSyncedOrIsSilent(id, nextCommitIndex))) {
       unblockedNanos = context.getNowNanos();
     }
     long blockedNanos = context.getNowNanos() - unblockedNanos;
-    return log.getDurableIndex() <= commitIndex
+    return log.getDurableIndex() < nextCommitIndex
         ? context.timeouts().isStallProlonged(blockedNanos)
         : hasCommittedInTerm() && context.timeouts().isSyncHanging(blockedNanos);
   }

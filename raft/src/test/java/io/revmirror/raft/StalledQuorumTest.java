@@ -3,6 +3,7 @@ package io.revmirror.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.revmirror.raft.message.AppendRequest;
 import io.revmirror.raft.simulation.Cluster;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -84,6 +85,27 @@ class StalledQuorumTest {
     cutLinksToLeader(cluster, 3);
     stallDisks(cluster, 1);
     assertOtherLeaderCommitsWithin(cluster, 4500);
+  }
+
+  @Test
+  void leaderResignsIfItStallsBeforeItCommitsAnInheritedEntry() {
+    cluster.getNetwork().dropPackets(packet -> !(packet.message() instanceof AppendRequest));
+    cluster.getDriver(1).proposeCommand();
+    cluster.runFor(20);
+    assertThat(cluster.getRaft(2).tryReplaceLeader(2)).isTrue();
+    cluster.runUntil(cluster.getRaft(2)::isFullyPersisted);
+    stallDisks(cluster, 2);
+    cluster
+        .getNetwork()
+        .dropPackets(
+            packet ->
+                (packet.involves(2) && packet.involves(1)) || packet.message().term() == term);
+    cluster.runUntil(cluster.getRaft(2)::isLeader);
+    long startMillis = cluster.getNowMillis();
+
+    cluster.runUntil(() -> !cluster.getRaft(2).isLeader());
+    cluster.commitCommand();
+    assertThat(cluster.getNowMillis() - startMillis).isLessThan(5000);
   }
 
   @Test
