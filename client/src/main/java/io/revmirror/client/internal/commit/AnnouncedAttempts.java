@@ -16,7 +16,13 @@ import java.util.function.LongConsumer;
 final class AnnouncedAttempts {
   static final long RETENTION_TICKS = SECONDS.toNanos(10) / ClientContext.TICK_NANOS;
 
-  private record Unreported(long sequence, CompletableFuture<?> callResult) {}
+  /** A call that has not ended after this time, or so many later attempts, counts as blocked. */
+  private static final long BLOCKED_TICKS = SECONDS.toNanos(60) / ClientContext.TICK_NANOS;
+
+  /** A quarter of the outcomes that the store keeps above the watermark of a session. */
+  private static final long BLOCKED_SEQUENCE_COUNT = 1 << 16;
+
+  private record Unreported(long sequence, CompletableFuture<?> callResult, long endTick) {}
 
   private record Reported(long sequence, long releaseTick) {}
 
@@ -25,7 +31,20 @@ final class AnnouncedAttempts {
   private long tickCount;
 
   void addAttempt(long sequence, CompletableFuture<?> callResult) {
-    unreported.add(new Unreported(sequence, callResult));
+    unreported.add(new Unreported(sequence, callResult, tickCount));
+  }
+
+  /**
+   * Passes the sequences of blocked calls to {@code retainer}, and forgets them. A blocking call
+   * cannot end while its {@code beforeCommit} action runs, and would hold the watermark for good.
+   */
+  void removeBlockedAttempts(long lastSequence, LongConsumer retainer) {
+    while (!unreported.isEmpty()
+        && !unreported.element().callResult().isDone()
+        && (tickCount - unreported.element().endTick() > BLOCKED_TICKS
+            || lastSequence - unreported.element().sequence() > BLOCKED_SEQUENCE_COUNT)) {
+      retainer.accept(unreported.remove().sequence());
+    }
   }
 
   /** Counts one tick, and passes the sequences whose retention has ended to {@code releaser}. */

@@ -103,6 +103,11 @@ final class ClientSession {
   void countTick() {
     releaseReportedAttempts();
     announcedAttempts.countTick(openSequences::remove);
+    // The store retains an unknown outcome for 24 hours, so the saved id stays resolvable.
+    announcedAttempts.removeBlockedAttempts(
+        lastSequence,
+        sequence ->
+            endAttempt(new TransactionId(sessionId, sequence), /* isOutcomeKnown= */ false));
   }
 
   CommitRequest createRequest(

@@ -10,6 +10,8 @@ import io.revmirror.protocol.commit.RetryTiming;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ClientSessionTest {
   private static final CommitPayload PAYLOAD =
@@ -42,6 +44,21 @@ class ClientSessionTest {
 
     countTicks(1);
     assertThat(createRequest().acknowledgedSequence()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"70000, 1", "0, 1300"})
+  void announcedAttemptOfABlockedCallIsRetainedWithoutHoldingTheWatermark(
+      int laterAttemptCount, int tickCount) {
+    session.endAnnouncedAttempt(first, new CompletableFuture<>());
+    for (int count = 0; count < laterAttemptCount; count++) {
+      session.endAttempt(session.beginAttempt(() -> {}), true);
+    }
+
+    countTicks(tickCount);
+
+    assertThat(createRequest().acknowledgedSequence()).isEqualTo(1);
+    assertThat(createRequest().unresolvedSequences()).containsExactly(1L);
   }
 
   @Test
