@@ -194,6 +194,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-absent-delete-refused-at-disk-quota](bug-absent-delete-refused-at-disk-quota.md): At the disk quota without headroom, a delete that found no row was refused
 - [bug-absent-nodes-of-earlier-recovery](bug-absent-nodes-of-earlier-recovery.md): Absent nodes of an earlier recovery served its rows.
 - [bug-admin-calls-sent-once](bug-admin-calls-sent-once.md): `vouch` and `verify` failed when a connection closed, and a repeated `member replace` failed after it had taken effect.
+- [bug-allowances-without-prefix-share](bug-allowances-without-prefix-share.md): One prefix could take two allowances of a full store, and so block a revocation.
 - [bug-array-product-stalls-leader](bug-array-product-stalls-leader.md): Small rows with several indexed arrays stalled the consensus thread and caused repeated leader changes.
 - [bug-async-transaction-yields](bug-async-transaction-yields.md): `transactAsync` on a mirror blocked its caller for up to a second while the event loop was starved.
 - [bug-background-jobs-skip-disk-guards](bug-background-jobs-skip-disk-guards.md): The leader's own jobs filled a disk, or stopped without a trace.
@@ -204,6 +205,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-backup-start-during-outage](bug-backup-start-during-outage.md): A continuous backup that started during an outage exited after 10 s.
 - [bug-batch-without-commits-stops-leader](bug-batch-without-commits-stops-leader.md): Bursts of rejected commits on an otherwise idle cluster stopped one leader after another.
 - [bug-before-commit-holds-window](bug-before-commit-holds-window.md): `beforeCommit` actions that wrote through the same client stalled it.
+- [bug-blocked-before-commit-stops-client](bug-blocked-before-commit-stops-client.md): One blocked `beforeCommit` action ended all writes of its client.
 - [bug-body-ignores-own-index-change](bug-body-ignores-own-index-change.md): A transaction body still queried an index that it had dropped, and did not see one that it had created.
 - [bug-budget-cancels-healthy-calls](bug-budget-cancels-healthy-calls.md): A client that needed memory canceled other clients' responses that were still being read, and evicted healthy watches.
 - [bug-budgets-exceed-heap](bug-budgets-exceed-heap.md): Legal puts of 1 MiB stopped a majority of small nodes.
@@ -219,6 +221,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-cache-load-counted-as-no-progress](bug-cache-load-counted-as-no-progress.md): `connect()` failed on every start if loading the cache directory took longer than `connectTimeout`.
 - [bug-cache-lock-after-stalled-disk](bug-cache-lock-after-stalled-disk.md): After a disk stall, a mirror released the lock of its cache directory while it still wrote there, or never.
 - [bug-cache-of-lost-history](bug-cache-of-lost-history.md): Not reproduced: a mirror might serve or keep a cache whose commits a vouch has lost.
+- [bug-canceled-lock-call-aborts-its-retry](bug-canceled-lock-call-aborts-its-retry.md): A canceled lock call aborted its repetition.
 - [bug-changed-client-certificate](bug-changed-client-certificate.md): A running client could not commit after its certificate got other rights, and ignored a new certificate with the same name and expiry.
 - [bug-checker-version-after-delete](bug-checker-version-after-delete.md): Not reproduced: a checker of recorded histories reported wrong row versions in every run.
 - [bug-checkpoint-directory-sync-leak](bug-checkpoint-directory-sync-leak.md): A failed directory sync after a checkpoint's rename left a file that no retention deleted
@@ -266,6 +269,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-expired-leader-certificate](bug-expired-leader-certificate.md): A leader with an expired certificate stayed leader, so no new client could write although a majority had valid certificates.
 - [bug-expired-view-stops-node](bug-expired-view-stops-node.md): A schema change beside a large delete stopped the node.
 - [bug-expiry-keeps-damaged-snapshot](bug-expiry-keeps-damaged-snapshot.md): A continuous backup expired its last good snapshot, kept a damaged one and reported no loss.
+- [bug-expiry-outruns-feed](bug-expiry-outruns-feed.md): Rows that expired together ended a running feed with `COMPACTED`.
 - [bug-failed-export-ends-within-a-row](bug-failed-export-ends-within-a-row.md): An export to standard output whose node died ended with invalid JSON.
 - [bug-failed-index-loses-instant-type](bug-failed-index-loses-instant-type.md): A failed index was listed with strings instead of its instant fields.
 - [bug-failed-schema-blocks-declaration](bug-failed-schema-blocks-declaration.md): After a failed change of a schema, applications could not declare the one in force.
@@ -278,6 +282,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-free-space-estimates-accumulate](bug-free-space-estimates-accumulate.md): Deletes were refused on an almost full disk that had room for them.
 - [bug-full-disk-after-restart](bug-full-disk-after-restart.md): Nodes that exited with a full disk stayed full after a restart
 - [bug-full-session-table-blocks-resolution](bug-full-session-table-blocks-resolution.md): An id without an outcome could not be resolved while the session table or its session was full.
+- [bug-future-revision-suppresses-demands](bug-future-revision-suppresses-demands.md): One `readAtLeast` of a revision far above the store's slowed all later ones.
 - [bug-get-changes-shares-arrays](bug-get-changes-shares-arrays.md): Repeated calls of `CommitEvent.getChanges` returned the same byte arrays.
 - [bug-guard-on-revision-zero](bug-guard-on-revision-zero.md): `requireModRevision(key, 0)` passes for an absent row, which is intended.
 - [bug-health-checks-ignore-stalled-disk](bug-health-checks-ignore-stalled-disk.md): `safe-to-stop` and `ready` counted a follower whose disk synced nothing, and the approved stop ended all commits.
@@ -286,6 +291,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-id-before-empty-commit-expires](bug-id-before-empty-commit-expires.md): An acknowledged id resolved to `OUTCOME_EXPIRED` although the history was whole, if it or a later commit of its session had changed nothing.
 - [bug-idle-etcd-streams-refuse-writes](bug-idle-etcd-streams-refuse-writes.md): Idle etcd watch streams filled the memory budget, and every etcd write then failed.
 - [bug-idle-session-outcome-expires](bug-idle-session-outcome-expires.md): The id of a client that had been idle for about a day resolved as `OUTCOME_EXPIRED` at once.
+- [bug-idle-watchers-delay-watches](bug-idle-watchers-delay-watches.md): Idle etcd watchers and waiting `Lock` calls delayed all other watches by seconds.
 - [bug-import-byte-order-mark-as-text](bug-import-byte-order-mark-as-text.md): `import --encoding windows-1252` stored a UTF-8 byte order mark in the first member's name.
 - [bug-import-names-under-hidden-index](bug-import-names-under-hidden-index.md): An import with a prefix-limited certificate skipped the check of similar names.
 - [bug-import-saves-malformed-csv-rows](bug-import-saves-malformed-csv-rows.md): An import saved a ragged first CSV row with shifted cells, and a repeated header with a byte order mark as a row.
@@ -294,6 +300,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-import-stops-before-invalid-byte](bug-import-stops-before-invalid-byte.md): An import stopped at a valid row, up to thousands of lines before an invalid byte.
 - [bug-increment-conflicts-through-index-query](bug-increment-conflicts-through-index-query.md): An increment conflicted if its body later queried any index over that row.
 - [bug-index-build-starves](bug-index-build-starves.md): Not reproduced: an index build takes over 90 s on saturated CPUs.
+- [bug-index-ids-reach-flags](bug-index-ids-reach-flags.md): Index ids could reach the bits of their flags.
 - [bug-index-misses-omitted-member](bug-index-misses-omitted-member.md): A ready index missed a saved row whose member the mapper omits.
 - [bug-index-wait-exceeds-timeout](bug-index-wait-exceeds-timeout.md): Without a majority, `waitForIndex` with a timeout of 100 ms took the read timeout of 3 s.
 - [bug-inserts-use-quota-headroom](bug-inserts-use-quota-headroom.md): Inserts that also deleted an absent key used up the headroom, and a revocation was then refused
@@ -315,6 +322,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-list-indexes-not-validated](bug-list-indexes-not-validated.md): A transaction that listed the indexes, or caught a query's failure, committed although the indexes had changed.
 - [bug-listed-indexes-share-arrays](bug-listed-indexes-share-arrays.md): `listIndexes()` on a mirror returned the arrays of the mirror's own catalog.
 - [bug-listener-outlives-mirror](bug-listener-outlives-mirror.md): A listener received its backlog after `Mirror.close()`.
+- [bug-lock-waiters-block-unlock](bug-lock-waiters-block-unlock.md): A lock was never released once 1,023 calls of its holder's connection waited for it.
 - [bug-log-indexes-of-lost-history](bug-log-indexes-of-lost-history.md): Log indexes of a lost history hid later compactions and revocations.
 - [bug-many-unknown-outcomes-expire](bug-many-unknown-outcomes-expire.md): A client's oldest unknown outcomes expired early once it had more than 262,144.
 - [bug-merge-alters-ignored-data](bug-merge-alters-ignored-data.md): A merge moved skipped array elements to the end, and gave a replacement object the read-only member of its predecessor.
@@ -334,9 +342,11 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-partial-renewal-not-reported](bug-partial-renewal-not-reported.md): `certs renew A B` did not report that it had renewed A when B failed.
 - [bug-patch-replaces-row](bug-patch-replaces-row.md): A quoted patch replaced the whole row.
 - [bug-peer-dial-accepts-any-role](bug-peer-dial-accepts-any-role.md): A node sent its log to a listener whose certificate had the role `reader`.
+- [bug-pending-replica-blocks-election](bug-pending-replica-blocks-election.md): A leader's crash during the addition of a stopped replica blocked elections.
 - [bug-pinned-snapshot-stale](bug-pinned-snapshot-stale.md): A `StoreClient` pinned a snapshot that could be more than 2 s stale if the node's reply was delayed.
 - [bug-plan-file-not-durable](bug-plan-file-not-durable.md): The file of `revert --save-plan` vanished in a power loss, and a failure left a partial plan.
 - [bug-prefix-deletion-ignores-leases](bug-prefix-deletion-ignores-leases.md): Repeated deletions of an empty prefix kept the readers of an enclosing range from committing.
+- [bug-previous-rows-of-hot-key](bug-previous-rows-of-hot-key.md): A feed behind a hot key never caught up, and blocked other clients' scans and watches.
 - [bug-query-shares-bound](bug-query-shares-bound.md): A query changed when its caller reused the array of a key bound.
 - [bug-queued-commit-restarts-upload](bug-queued-commit-restarts-upload.md): A commit that timed out behind the same client's slow upload closed their connection, so the upload never finished.
 - [bug-quota-of-stopped-voter-forgotten](bug-quota-of-stopped-voter-forgotten.md): The memory quota of a voter that was down was forgotten once the others had restarted
@@ -349,6 +359,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-recreated-keyspace-never-ready](bug-recreated-keyspace-never-ready.md): A recreated keyspace never became ready.
 - [bug-refusal-after-first-commit](bug-refusal-after-first-commit.md): An etcd call that had committed was reported as not applied.
 - [bug-reinstate-with-silent-node](bug-reinstate-with-silent-node.md): Not reproduced: `identity reinstate` was suspected to fail on every attempt while one node is silent.
+- [bug-removed-node-keeps-etcd-clients](bug-removed-node-keeps-etcd-clients.md): A removed node kept its etcd clients.
 - [bug-renewal-of-copied-certificate](bug-renewal-of-copied-certificate.md): `certs renew` wrote an admin key into the directory of a reader that held a copy of the admin's public certificate.
 - [bug-renumbering-merges-revisions](bug-renumbering-merges-revisions.md): Three clients held one lock after a `recover` that lost nothing.
 - [bug-repeated-increments-too-large](bug-repeated-increments-too-large.md): Open: a transaction with 1,100 increments of one 15 KB row fails with `COMMIT_TOO_LARGE`.
@@ -377,8 +388,11 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-set-removal-misses-element](bug-set-removal-misses-element.md): `removeFromSet` succeeded and the element stayed.
 - [bug-signal-after-file-creation](bug-signal-after-file-creation.md): A signalled `export` or `backup` exited with 1 although its complete file existed.
 - [bug-simulation-depends-on-cores](bug-simulation-depends-on-cores.md): A simulation seed's events depended on the number of cores, and seed 4301448 failed on six.
+- [bug-slow-history-search](bug-slow-history-search.md): An id whose history search took over 4 s never resolved.
 - [bug-stack-overflow-pins-memory](bug-stack-overflow-pins-memory.md): A `StackOverflowError` in a read callback left a mirror with unbounded memory, an endless reload and a `close()` that hung.
 - [bug-stale-transaction-results](bug-stale-transaction-results.md): On a lagging mirror, `getRevision()` in a writing body, an exception of `beforeCommit` and an `UnavailableException` of the body were stale.
+- [bug-stalled-leader-blocks-majority](bug-stalled-leader-blocks-majority.md): A leader with a stalled disk and a cut link stopped all commits.
+- [bug-stalled-majority-queues-writes](bug-stalled-majority-queues-writes.md): A leader accepted writes while no majority could store them.
 - [bug-status-page-on-starting-node](bug-status-page-on-starting-node.md): A node that had not joined yet showed the status of the whole cluster to a revoked identity.
 - [bug-status-view-expiry-stops-node](bug-status-view-expiry-stops-node.md): A node stopped if the view behind a status or health check expired.
 - [bug-stop-checks-ignore-follower-links](bug-stop-checks-ignore-follower-links.md): `safe-to-stop` and `member remove` approved a leader whose followers could not reach each other, and the cluster stayed without a leader.
@@ -401,6 +415,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-untrue-command-results](bug-untrue-command-results.md): Some commands printed untrue messages or exit codes.
 - [bug-upgrade-reinstates-identity](bug-upgrade-reinstates-identity.md): The upgrade reinstated a revoked certificate that has several common names.
 - [bug-verify-through-alias](bug-verify-through-alias.md): `verify` succeeded for an unreachable member whose endpoint led to another node.
+- [bug-warm-up-outlives-close](bug-warm-up-outlives-close.md): The warm-up outlived its mirror after heap exhaustion.
 - [bug-watch-across-failover](bug-watch-across-failover.md): A leader crash ended `etcdctl watch` instead of letting it resume.
 - [bug-watch-continues-after-replaced-commit](bug-watch-continues-after-replaced-commit.md): `watch` continued after a `vouch` had replaced a commit that it had printed.
 - [bug-weakened-tests](bug-weakened-tests.md): Three tests had become weaker than the checks that they replaced.
