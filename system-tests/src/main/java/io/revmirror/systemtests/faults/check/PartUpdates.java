@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,7 @@ final class PartUpdates {
     JsonNode item = parseJson(value == null ? "{}" : value);
     ArrayNode parts = item.withArray("/parts");
     JsonNode part = parseJson(partJson);
-    if (parts.valueStream().noneMatch(part::equals)) {
+    if (parts.valueStream().noneMatch(element -> isSamePart(element, part))) {
       parts.add(part);
     }
     return item.toString();
@@ -33,11 +34,19 @@ final class PartUpdates {
     JsonNode item = parseJson(value);
     ArrayNode parts = item.withArray("/parts");
     JsonNode part = parseJson(partJson);
-    if (parts.valueStream().noneMatch(part::equals)) {
+    if (parts.valueStream().noneMatch(element -> isSamePart(element, part))) {
       return value;
     }
-    parts.removeIf(part::equals);
+    parts.removeIf(element -> isSamePart(element, part));
     return item.toString();
+  }
+
+  /** A missing member equals null. A part has no nested objects. */
+  private static boolean isSamePart(JsonNode first, JsonNode second) {
+    return first
+        .<ObjectNode>deepCopy()
+        .removeNulls()
+        .equals(second.<ObjectNode>deepCopy().removeNulls());
   }
 
   private static JsonNode parseJson(String text) {
