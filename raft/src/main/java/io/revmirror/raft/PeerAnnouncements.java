@@ -28,7 +28,10 @@ final class PeerAnnouncements {
   boolean isMissingFrom(Membership membership) {
     for (Member member : membership.members()) {
       String name = namesById.get(member.id());
-      if ((name != null && !name.equals(membership.identityNamesById().get(member.id())))
+      if ((name != null
+              && !membership
+                  .selectStoredNames(name)
+                  .equals(membership.identityNamesById().get(member.id())))
           || findNewAddress(member) != null) {
         return true;
       }
@@ -38,7 +41,7 @@ final class PeerAnnouncements {
 
   Membership addTo(Membership membership) {
     Map<Integer, String> mergedNames = new HashMap<>(membership.identityNamesById());
-    mergedNames.putAll(namesById);
+    namesById.forEach((id, name) -> mergedNames.put(id, membership.selectStoredNames(name)));
     mergedNames.keySet().removeIf(id -> membership.findMember(id) == null);
     Membership updated = membership.withIdentityNames(mergedNames);
     for (Member member : membership.members()) {

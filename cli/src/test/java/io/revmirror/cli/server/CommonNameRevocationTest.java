@@ -28,7 +28,7 @@ class CommonNameRevocationTest extends IdentityRevocationTest {
     assertThatThrownBy(() -> revokeName("Computers")).hasMessageContaining("Computers");
   }
 
-  private static void replaceSubject(TlsConfig tls, String subject, TlsConfig authorityTls)
+  static void replaceSubject(TlsConfig tls, String subject, TlsConfig authorityTls)
       throws Exception {
     X509Certificate original = PemDecoder.readCertificates(tls.certificateFile()).getFirst();
     X509v3CertificateBuilder builder =

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  *     after such a membership may use other formats that this release introduced.
  * @param revokedNames the identities that nodes refuse, sorted
  * @param identityNamesById the name in the certificate with which each member last connected to a
- *     leader.
+ *     leader. In an upgraded cluster its aliases follow; see {@link #joinIdentityNames}.
  * @param vouchedLog the log of the last vouch.
  */
 public record Membership(
@@ -54,6 +54,8 @@ public record Membership(
 
   /** Stands for the incarnation of a node that no leader has started to admit. */
   public static final long NO_INCARNATION = 0;
+
+  private static final String NAME_SEPARATOR = "\0";
 
   private static final byte FORMAT_VERSION_OF_0_5_0 = 5;
   private static final byte FORMAT_VERSION_WITHOUT_NAMES = 2;
@@ -124,9 +126,23 @@ public record Membership(
     return sum;
   }
 
-  /** Returns whether a current member last connected as {@code name}. */
+  /** Returns the value of {@link #identityNamesById} for a name and its aliases. */
+  public static String joinIdentityNames(String name, List<String> aliases) {
+    return aliases.isEmpty() ? name : name + NAME_SEPARATOR + String.join(NAME_SEPARATOR, aliases);
+  }
+
+  /** Returns what this format stores of {@code joinedNames}: 0.6.0 expects no aliases. */
+  public String selectStoredNames(String joinedNames) {
+    int separatorIndex = isUpgraded() ? -1 : joinedNames.indexOf(NAME_SEPARATOR);
+    return separatorIndex < 0 ? joinedNames : joinedNames.substring(0, separatorIndex);
+  }
+
+  /** Returns whether a current member last connected with the name or alias {@code name}. */
   public boolean isMemberIdentity(String name) {
-    return members.stream().anyMatch(member -> name.equals(identityNamesById.get(member.id())));
+    String delimitedName = NAME_SEPARATOR + name + NAME_SEPARATOR;
+    return members.stream()
+        .flatMap(member -> Stream.ofNullable(identityNamesById.get(member.id())))
+        .anyMatch(names -> (NAME_SEPARATOR + names + NAME_SEPARATOR).contains(delimitedName));
   }
 
   public long countVoters(IntPredicate predicate) {

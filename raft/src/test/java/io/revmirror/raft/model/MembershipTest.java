@@ -37,6 +37,18 @@ class MembershipTest {
   }
 
   @Test
+  void storesAliasesOnlyInAnUpgradedCluster() {
+    String names = Membership.joinIdentityNames("node-1", List.of("East", "Computers"));
+    Membership stored =
+        Membership.decode(
+            membership.withIdentityNames(Map.of(1, membership.selectStoredNames(names))).encode());
+
+    assertThat(List.of("node-1", "East", "Computers")).allMatch(stored::isMemberIdentity);
+    assertThat(List.of("node", "Eas", "")).noneMatch(stored::isMemberIdentity);
+    assertThat(membership.withUpgraded(false).selectStoredNames(names)).isEqualTo("node-1");
+  }
+
+  @Test
   void decodesVersion1WithoutIncarnations() {
     byte[] bytes = HexFormat.of().parseHex("0100000001000000070000000161010000000000000000");
     assertThat(Membership.decode(bytes))

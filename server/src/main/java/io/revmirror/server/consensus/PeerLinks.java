@@ -16,6 +16,7 @@ import io.revmirror.protocol.cluster.QuotaDetails;
 import io.revmirror.protocol.cluster.QuotaStatus;
 import io.revmirror.protocol.cluster.RaftPayload;
 import io.revmirror.protocol.runtime.Connection;
+import io.revmirror.protocol.security.Identity;
 import io.revmirror.protocol.transfer.BandwidthBudget;
 import io.revmirror.protocol.transfer.QueueMonitor;
 import io.revmirror.raft.RaftNode;
@@ -258,8 +259,13 @@ final class PeerLinks implements PeerConnection.Listener {
           .getCertificateStatus()
           .ifPresent(
               own -> {
-                raft.setIdentityName(context.getNodeId(), own.identityName());
-                raft.setIdentityName(peerId, connection.getIdentity().name());
+                List<String> ownAliases = own.identityNames().stream().skip(1).toList();
+                Identity peer = connection.getIdentity();
+                raft.setIdentityName(
+                    context.getNodeId(),
+                    Membership.joinIdentityNames(own.identityName(), ownAliases));
+                raft.setIdentityName(
+                    peerId, Membership.joinIdentityNames(peer.name(), peer.aliases()));
               });
     }
     return isEstablished;
