@@ -9,7 +9,17 @@ They cannot refuse a process's floor, as those of a vouch do: running clients mu
 A model that checked this saved a blind write from a client that had not yet noticed the restore, so an attempt checks again once it has a leader (`CommitAttemptTest`).
 
 **Open.** A `restore` of 0.4.0 records no range, its `backup` drops the earlier ones, and its client does not check them. The missing bounds cannot be derived later.
-`RestoreAfterVouchTest.backupOfAnEarlierClientKeepsTheOmittedRevisions` is an expected failure.
+`RestoreAfterRecoveryTest.backupOfAnEarlierClientKeepsTheOmittedRevisions` is an expected failure.
+
+A backup holds rows and no history, so such a file is the same in two executions: the cluster was restored at revision 100 and the old one had saved 101,
+or it was restored at 101 and the row of that commit was deleted later. The first must refuse revision 101, and the second confirm it.
+
+| Remedy | What it breaks |
+|---|---|
+| After restoring a file without ranges, refuse every revision up to its own | Each stored minimum revision and each barrier for a commit that the backup has |
+| Infer a range from the largest gap between the rows' revisions | A later write hides either bound, so it refuses kept commits. |
+| Refuse such files | Backups of every release must restore. |
+| Make a client of 0.4.0 check the ranges | It is a released program. |
 
 **No bug.** A process that a vouch had refused also follows a later restore. The refusal keeps it from taking other data for the history that it saw. A restore is an announced change of history:
 the revision exceeds all that the process saw, listeners get `onReload`, and calls that name the lost revision still fail. A process that saw a commit after the backup is in the same position.

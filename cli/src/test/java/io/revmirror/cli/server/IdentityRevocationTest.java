@@ -23,6 +23,7 @@ import io.revmirror.client.Table;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.admin.RecoveryOptions;
 import io.revmirror.engine.EngineView;
+import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.Keys;
@@ -281,6 +282,25 @@ class IdentityRevocationTest {
           .until(
               () ->
                   call(connection, get) instanceof GetReply reply && reply.revision() == revision);
+    }
+  }
+
+  @Test
+  void nodeThatMissesTheRevocationOfANodeSendsItNoCheckpoint() throws Exception {
+    TlsConfig stolenTls =
+        CertificateAuthority.open(directory.resolve("certs"))
+            .issueCertificate(
+                new Identity("stolen", Role.NODE, List.of()), List.of(HOST), Duration.ofDays(1));
+    putRows(1, "secret");
+    blockFollowerCoreLoop();
+    revokeName("stolen");
+
+    try (Environment thief = SystemEnvironment.create(stolenTls)) {
+      Message reply = call(connectToFollower(thief), new ManifestRequest(0, 0));
+
+      // A known issue: journal/bug-isolated-node-serves-revoked-node.md.
+      ExpectedFailure.assertFails(
+          "ManifestReply", () -> assertThat(reply).isInstanceOf(Failure.class));
     }
   }
 

@@ -6,6 +6,7 @@ import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.engine.disk.SimulatedDisk;
 import io.revmirror.protocol.security.Identity;
 import io.revmirror.protocol.security.Role;
+import io.revmirror.testkit.Machine;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -47,6 +48,26 @@ class RecoveryOutageTest extends RecoveryFixture {
     assertThat(fleet.getNode(3).isReady()).isFalse();
     ExpectedFailure.assertFails(
         "to be done", () -> assertThat(fleet.getNode(3).getTermination()).isDone());
+  }
+
+  @Test
+  void absentMajorityThatCannotReachTheNewClusterElectsNoLeader() throws IOException {
+    List<Integer> absentIds = List.of(2, 3);
+    absentIds.forEach(id -> fleet.getNodeMachine(id).killProcess());
+    fleet.runInterval(3);
+    waitForResult(startRecovery(admin, absentIds));
+
+    List<Machine> absentMachines = absentIds.stream().map(fleet::getNodeMachine).toList();
+    fleet.network.blockLinks(absentMachines, List.of(fleet.getNodeMachine(1)), TIMEOUT.toNanos());
+    startNodes(absentIds);
+
+    // A known issue: journal/bug-absent-majority-elects-leader.md.
+    ExpectedFailure.assertFails(
+        "leaders of the old cluster",
+        () ->
+            assertThat(absentIds)
+                .as("leaders of the old cluster")
+                .noneMatch(id -> fleet.getNode(id).isLeader()));
   }
 
   @Test
