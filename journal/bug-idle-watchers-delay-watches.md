@@ -10,6 +10,8 @@ A watcher's revision is now the higher of its own and its group's, and a stream 
 
 An index within each stream alone would have passed the original case, but not the same watchers on a stream each.
 
-**Cost.** Two tree entries for each watcher, about 150 bytes with their registration.
+On four cores, the p99 delay is now 0.01 s beside 18,000 and beside 180,000 idle watchers. Beside the 3,000 `Lock` calls, a lock took up to 0.02 s.
+
+**Cost.** Two tree entries for each watcher, about 150 bytes with their registration. A watcher is still charged 320 bytes and its keys; by the sizes of its objects it now takes about 370.
 
 **Test.** `EtcdIdleClientsTest` counts the bytes that the watch loops allocate for a batch. `RangeIndexTest` compares the tree with a list.

@@ -17,6 +17,15 @@ Without that, a lock key that is put and deleted in turn would have no entry. Th
 | Skip links in the versions | 6 more bytes in every row of every mirror, and relocation would have to repair them |
 | A time budget alone | Protects the others, but the feed still never catches up |
 
-**Cost.** About 80 bytes of heap for 64 versions of a node's row history. Mirrors keep no history, and have no entries.
+| On four cores, shared by the nodes and clients | Result |
+|---|---|
+| A feed after 600,000 increments | 1.2 s |
+| After 4.5 million | 5.9 s, with no wrong previous row |
+| After 6 million | `COMPACTED`: the row history of 256 MiB holds 4.8 million such versions |
+| Four feeds after 4.5 million | Done within 30 s; no call of another client failed |
+| Two `prev_kv` replays of 3 million events | Another watcher waited up to 0.7 s, including the start of `etcdctl put` |
 
-**Test.** `HotRowHistoryTest`.
+**Cost.** `ApplyBenchmark` with `-DhistoryRevisions=200000`, one run against 0.6.0: updates 1.00 and 1.04 times as fast with 2,000 and 500,000 rows, `fleet` 0.96 and 1.00.
+About 80 bytes of heap for 64 versions of a node's row history. Mirrors keep no history, and have no entries.
+
+**Test.** `HotRowHistoryTest`. Without the index it times out, and without the relocation of entries it crashes the JVM.
