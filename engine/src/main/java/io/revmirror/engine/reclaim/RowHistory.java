@@ -1,10 +1,7 @@
 package io.revmirror.engine.reclaim;
 
-import static io.revmirror.engine.memory.NativeMemory.NULL;
-
 import io.revmirror.engine.memory.BlockAllocator;
 import io.revmirror.engine.memory.LongQueue;
-import io.revmirror.engine.row.RowVersion;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -23,10 +20,9 @@ public final class RowHistory {
   /** For each element of {@code versions}, the lowest revision that does not need it. */
   private final LongQueue endRevisions;
 
-  private final VersionIndex index = new VersionIndex();
-
   private boolean isEnabled;
   private long lowerBoundRevision;
+  private long retiredRevision;
   private long additionsSinceStep;
 
   public RowHistory(BlockAllocator allocator, Reclaimer reclaimer) {
@@ -39,10 +35,6 @@ public final class RowHistory {
     return isEnabled;
   }
 
-  public VersionIndex getIndex() {
-    return index;
-  }
-
   /** Raises the lower bound. History starts at the {@code appliedRevision} of the first call. */
   public void raiseLowerBound(long revision, long appliedRevision) {
     lowerBoundRevision = Math.max(revision, isEnabled ? lowerBoundRevision : appliedRevision);
@@ -51,19 +43,6 @@ public final class RowHistory {
 
   public long getOldestRevision(long appliedRevision) {
     return isEnabled ? Math.min(lowerBoundRevision, appliedRevision) : appliedRevision;
-  }
-
-  /**
-   * Takes over the present version that the commit of {@code endRevision} replaces.
-   *
-   * @param endsRow whether that commit deletes the row, or creates it again
-   */
-  public void retireReplacedVersion(long version, long endRevision, boolean endsRow) {
-    // No reader follows the link of a version up to the lower bound.
-    if (isEnabled && RowVersion.findPreviousVersion(version, lowerBoundRevision) != NULL) {
-      index.sampleVersion(version, endRevision, endsRow);
-    }
-    retireVersion(GarbageKind.ROW_VERSION, version, endRevision);
   }
 
   /** Takes over a version that only revisions below {@code endRevision} need. */
@@ -86,13 +65,11 @@ public final class RowHistory {
   public boolean runStep(long maxBytes) {
     long budget = MIN_STEP_BLOCKS + 2 * additionsSinceStep;
     additionsSinceStep = 0;
-    long retiredRevision = 0;
     for (; budget > 0 && canRetireOldest(maxBytes); budget--) {
       retiredRevision = endRevisions.removeFirst();
       lowerBoundRevision = Math.max(lowerBoundRevision, retiredRevision);
       versions.moveFirstTo(reclaimer::retireBlock);
     }
-    index.removeEntriesThrough(retiredRevision);
     return budget == 0;
   }
 
@@ -104,6 +81,11 @@ public final class RowHistory {
 
   public long getLowerBoundRevision() {
     return lowerBoundRevision;
+  }
+
+  /** Returns the highest end revision of the versions that {@link #runStep} has retired. */
+  public long getRetiredRevision() {
+    return retiredRevision;
   }
 
   public long getTotalBytes() {

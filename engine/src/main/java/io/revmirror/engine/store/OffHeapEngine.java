@@ -252,6 +252,7 @@ public final class OffHeapEngine implements Engine {
   private boolean publishEpoch(boolean forceReclamation) {
     long maxBytes = getMaxRetainedBytes();
     boolean hasWork = memory.history().runStep(maxBytes);
+    memory.versionIndex().removeEntriesThrough(memory.history().getRetiredRevision());
     EngineState state = writer.captureState();
     publishedState = state;
     memory.reclaimer().advanceEpoch();

@@ -126,7 +126,7 @@ final class VersionRelocator {
       current = RowVersion.findPreviousVersion(current, memory.history().getLowerBoundRevision());
     }
     long copy = replaceByCopy(version);
-    memory.history().getIndex().relocateVersion(version, copy);
+    memory.versionIndex().relocateVersion(version, copy);
     if (current == version && successor == NULL) {
       memory.linkVersion(memory.hashTable().hashKeyOf(version), version, copy);
     } else if (current == version) {

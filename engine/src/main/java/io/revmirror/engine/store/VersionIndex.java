@@ -1,7 +1,8 @@
-package io.revmirror.engine.reclaim;
+package io.revmirror.engine.store;
 
 import static io.revmirror.engine.memory.NativeMemory.NULL;
 
+import io.revmirror.engine.reclaim.RowHistory;
 import io.revmirror.engine.row.RowVersion;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * when it pinned its epoch, as it does by following links. A row id is reused only after the
  * history has released all versions of its row, so the entries of an id belong to one list.
  */
-public final class VersionIndex {
+final class VersionIndex {
   /** The distance between two entries in the list of a row. An entry takes about 80 bytes. */
   private static final int SAMPLE_INTERVAL = 64;
 
@@ -51,13 +52,11 @@ public final class VersionIndex {
   /** The same entries in order of {@code endRevision}. Only the writer uses it. */
   private final Queue<Entry> removalQueue = new ArrayDeque<>();
 
-  VersionIndex() {}
-
   /**
    * Returns the version that {@code revision} sees, or NULL if the row is absent there. {@code
    * revision} must be within the row history of the caller's view.
    */
-  public long findVisibleVersion(long newestVersion, long revision) {
+  long findVisibleVersion(long newestVersion, long revision) {
     if (newestVersion == NULL || RowVersion.getModRevision(newestVersion) <= revision) {
       return RowVersion.isPresent(newestVersion) ? newestVersion : NULL;
     }
@@ -65,7 +64,7 @@ public final class VersionIndex {
   }
 
   /** Replaces the address of {@code version}, if it has an entry, by that of its {@code copy}. */
-  public void relocateVersion(long version, long copy) {
+  void relocateVersion(long version, long copy) {
     Entry entry = findFirstEntry(version, RowVersion.getModRevision(version));
     if (entry != null && entry.version == version) {
       entry.version = copy;
