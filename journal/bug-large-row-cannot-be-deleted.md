@@ -24,9 +24,14 @@ Cause: the limit on a commit bounds the change of a row's entries, and not their
 
 Wrong guess: that such a row needs no growth. On a cluster that 0.6.0 had loaded, the first version refused to give it an expiry time, which is one more entry.
 
+A model testing the fix found that the rebuild failed on another row with over `max-commit-bytes` of entries, which the index had held.
+A rebuild is now marked in its replicated definition (`IndexUpgrade.REBUILDING`, in a field that 0.6.0 keeps), and checks no size.
+
 ## Cost
 
 A write adds one number for each index. A build evaluates the other indexes only for a row to which it adds over 32 KiB.
+`LeaderCostTable DIRECTORY 600 50000` on four shared cores, alternated, with the release's other changes: the core loop took 6.85 and 7.10 µs a transaction in 0.6.0
+(a third run gave no result), and 7.25, 6.36 and 6.92 µs afterward.
 
 What remains: a row of an earlier release with over 24 MiB of entries in unique indexes is deleted only after it was shrunk or one of them was dropped.
 

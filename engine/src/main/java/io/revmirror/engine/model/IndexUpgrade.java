@@ -31,6 +31,13 @@ public record IndexUpgrade(
   public static final IndexUpgrade NONE =
       new IndexUpgrade(Phase.COMPLETE, 0, false, List.of(), false);
 
+  /**
+   * The state of a building index that replaces a ready one, and so must accept every row whatever
+   * its size. {@code needsCheck} has no other meaning before an index is ready.
+   */
+  public static final IndexUpgrade REBUILDING =
+      new IndexUpgrade(Phase.COMPLETE, 0, true, List.of(), false);
+
   /** Set in the stored {@code startRevision} of an index that has its empty joins. */
   private static final long EMPTY_JOINS_FLAG = 1L << 62;
 

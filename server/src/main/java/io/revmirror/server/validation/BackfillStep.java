@@ -69,7 +69,8 @@ public final class BackfillStep {
       new IndexCounts(pending, scan.getEntryChanges()).checkUniqueIndexes();
       IndexDefinition advanced =
           nextCursor == null
-              ? IndexDefinition.ofReady(index.id(), spec).withUpgrade(index.upgrade())
+              ? IndexDefinition.ofReady(index.id(), spec)
+                  .withUpgrade(isRebuild() ? IndexUpgrade.NONE : index.upgrade())
               : index.withProgress(nextCursor, index.upgrade());
       return new ChangeSet(
           revision, List.of(), scan.getEntryChanges(), new CatalogChange(null, advanced));
@@ -86,8 +87,17 @@ public final class BackfillStep {
     for (byte[] indexKey : extractor.extractNewKeys(parser.openNewRow(row))) {
       scan.addEntry(new IndexEntryChange(index, indexKey, row.key(), 1));
     }
+    if (!isRebuild()) {
+      checkEntryBytes(row, scan.getEntryBytes() - previousBytes);
+    }
+    return true;
+  }
 
-    long entryBytes = scan.getEntryBytes() - previousBytes;
+  private boolean isRebuild() {
+    return index.upgrade().equals(IndexUpgrade.REBUILDING);
+  }
+
+  private void checkEntryBytes(StoredRow row, long entryBytes) {
     if (entryBytes > maxCommitBytes) {
       throw new CommitException(
           ErrorCode.COMMIT_TOO_LARGE,
@@ -102,6 +112,5 @@ public final class BackfillStep {
       IndexDeriver.requireEntryBytes(
           row.key(), entryBytes + pending.getDeriver().countEntryBytes(row));
     }
-    return true;
   }
 }

@@ -6,6 +6,7 @@ import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.IndexState;
 import io.revmirror.engine.model.IndexTrees;
+import io.revmirror.engine.model.IndexUpgrade;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.Limits;
 import io.revmirror.engine.model.PrefixCatalog;
@@ -110,13 +111,19 @@ public record CatalogChange(
       IndexSpec spec = candidate.getKey().spec();
       if (entryBytes > Limits.MAX_DELETION_COMMIT_BYTES && !spec.unique()) {
         int newId = deriver.getCatalog().nextIndexId() + rebuilds.size();
-        rebuilds.add(
-            new CatalogChange(
-                candidate.getKey(), IndexDefinition.ofBuilding(newId, spec, spec.keyPrefix())));
+        rebuilds.add(ofRebuild(candidate.getKey(), newId));
         entryBytes -= candidate.getValue();
       }
     }
     return new CatalogChange(null, null, null, List.copyOf(rebuilds));
+  }
+
+  private static CatalogChange ofRebuild(IndexDefinition index, int newId) {
+    boolean wasReady = index.isReady() || index.upgrade().equals(IndexUpgrade.REBUILDING);
+    return new CatalogChange(
+        index,
+        IndexDefinition.ofBuilding(newId, index.spec(), index.spec().keyPrefix())
+            .withUpgrade(wasReady ? IndexUpgrade.REBUILDING : IndexUpgrade.NONE));
   }
 
   boolean isEmpty() {

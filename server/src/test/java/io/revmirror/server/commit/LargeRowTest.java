@@ -14,6 +14,7 @@ import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.IndexState;
+import io.revmirror.engine.model.IndexUpgrade;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.Lease;
@@ -95,6 +96,22 @@ class LargeRowTest {
         .allMatch(IndexDefinition::isReady)
         .filteredOn(index -> index.id() >= nextIndexId)
         .hasSize(2);
+  }
+
+  @Test
+  void rebuildAcceptsEveryRowThatTheIndexHeld() {
+    startLeader(1 << 20, 4, false);
+    inheritLargeRow(LARGE_KEY + "2", 3);
+    inheritLargeRow(7);
+
+    session.beginTransaction().deleteRow(LARGE_KEY).expectCommit();
+    leader.restartFromCheckpoint();
+    leader.advanceTime(Duration.ofSeconds(5));
+    leader.commitAll();
+
+    assertThat(leader.getView().getRowCount()).isOne();
+    assertThat(leader.getView().getCatalog().definitions())
+        .allMatch(index -> index.isReady() && index.upgrade().equals(IndexUpgrade.NONE));
   }
 
   @Test
@@ -221,10 +238,14 @@ class LargeRowTest {
     }
   }
 
-  /** Stores the row as 0.6.0 could. */
   private void inheritLargeRow(int mebibytesPerIndex) {
+    inheritLargeRow(LARGE_KEY, mebibytesPerIndex);
+  }
+
+  /** Stores the row as 0.6.0 could. */
+  private void inheritLargeRow(String keyText, int mebibytesPerIndex) {
     long revision = leader.getView().getRevision() + 1;
-    byte[] key = Keys.fromString(LARGE_KEY);
+    byte[] key = Keys.fromString(keyText);
     byte[] value = Keys.fromString(formatValue(mebibytesPerIndex).replace('\'', '"'));
     ChangeBatchBuilder builder =
         new ChangeBatchBuilder(revision - 1, leader.getView().getHistoryHash())
