@@ -192,6 +192,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-aborted-scan-conflicts-beyond-limit](bug-aborted-scan-conflicts-beyond-limit.md): A limited scan that ended with an exception conflicted with rows beyond its limit.
 - [bug-aborted-scan-leaks-view](bug-aborted-scan-leaks-view.md): A `StoreClient` scan that ended with an exception leaked its view, until the node refused every read of that client.
 - [bug-absent-delete-refused-at-disk-quota](bug-absent-delete-refused-at-disk-quota.md): At the disk quota without headroom, a delete that found no row was refused
+- [bug-absent-majority-elects-leader](bug-absent-majority-elects-leader.md): Absent nodes that are a majority can elect a leader of the old cluster after a `recover`. Open.
 - [bug-absent-nodes-of-earlier-recovery](bug-absent-nodes-of-earlier-recovery.md): Absent nodes of an earlier recovery served its rows.
 - [bug-admin-calls-sent-once](bug-admin-calls-sent-once.md): `vouch` and `verify` failed when a connection closed, and a repeated `member replace` failed after it had taken effect.
 - [bug-allowances-without-prefix-share](bug-allowances-without-prefix-share.md): One prefix could take two allowances of a full store, and so block a revocation.
@@ -307,6 +308,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-intermediate-expiry](bug-intermediate-expiry.md): Connections and resumed TLS sessions outlived an expired intermediate certificate.
 - [bug-interrupted-piped-import](bug-interrupted-piped-import.md): An interrupted piped import reported success and saved its truncated last cell.
 - [bug-interrupted-restore-leaves-snapshot](bug-interrupted-restore-leaves-snapshot.md): An interrupted `restore DIR` left its snapshot in the temporary directory.
+- [bug-isolated-node-serves-revoked-node](bug-isolated-node-serves-revoked-node.md): A node that has missed the revocation of a `node` certificate sends it checkpoints and log entries. Open.
 - [bug-killed-import-writes-after-deletion](bug-killed-import-writes-after-deletion.md): A killed import wrote grants after their prefix deletion and its barrier had succeeded.
 - [bug-killed-restore](bug-killed-restore.md): A killed `restore` could not be repeated, and a node started on its directory without the data.
 - [bug-large-entry-elections](bug-large-entry-elections.md): Open: a large entry causes elections if it takes longer than the election timeout to reach a majority.
@@ -380,7 +382,10 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-revert-with-unreadable-file](bug-revert-with-unreadable-file.md): `revert`, `export` and `restore` failed on an unreadable backup file that the request did not need.
 - [bug-revocation-during-revert](bug-revocation-during-revert.md): A running `revert --yes` restored grants after their revocation by index, also after the propagation barrier.
 - [bug-revocation-missing-from-backup](bug-revocation-missing-from-backup.md): A continuous backup could hold a commit but lack the identity revocation before it.
+- [bug-revoke-member-alias](bug-revoke-member-alias.md): `identity revoke` accepted another common name of a voter that was down, which then could not rejoin.
 - [bug-revoke-member-identity](bug-revoke-member-identity.md): `identity revoke` accepted the identity of a voter that was down, which then could not rejoin.
+- [bug-rolled-back-founder-elects-itself](bug-rolled-back-founder-elects-itself.md): A founder whose disk and `members` both return to before a growth elects itself. Open.
+- [bug-rolled-back-majority-confirms-lost-revision](bug-rolled-back-majority-confirms-lost-revision.md): After a `recover` with an absent node and a rolled-back disk, a barrier confirms the revision of a lost commit. Open.
 - [bug-scan-conflicts-with-prefix-deletion](bug-scan-conflicts-with-prefix-deletion.md): A transaction that scanned from the first key conflicted with every prefix deletion.
 - [bug-schema-accepts-invalid-rows](bug-schema-accepts-invalid-rows.md): A schema accepted rows that its patterns or formats forbid.
 - [bug-server-early-signal](bug-server-early-signal.md): `server` exited with 1 and `CLOSED` on a SIGTERM while it parsed its options.
@@ -415,6 +420,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-untrue-command-results](bug-untrue-command-results.md): Some commands printed untrue messages or exit codes.
 - [bug-upgrade-reinstates-identity](bug-upgrade-reinstates-identity.md): The upgrade reinstated a revoked certificate that has several common names.
 - [bug-verify-through-alias](bug-verify-through-alias.md): `verify` succeeded for an unreachable member whose endpoint led to another node.
+- [bug-version-of-lost-commit-matches](bug-version-of-lost-commit-matches.md): After a `recover` that lost commits, an etcd comparison matches the `version` of a lost commit. Open.
 - [bug-warm-up-outlives-close](bug-warm-up-outlives-close.md): The warm-up outlived its mirror after heap exhaustion.
 - [bug-watch-across-failover](bug-watch-across-failover.md): A leader crash ended `etcdctl watch` instead of letting it resume.
 - [bug-watch-continues-after-replaced-commit](bug-watch-continues-after-replaced-commit.md): `watch` continued after a `vouch` had replaced a commit that it had printed.
