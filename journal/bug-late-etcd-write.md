@@ -15,7 +15,7 @@ cancellation arrives before the acknowledgment of its next ping. Such a write is
 
 | Rejected | Why |
 |---|---|
-| Pinging all connections constantly, and refusing a request without a recent ping | A client that does not read its socket while idle could never write. Not tried. |
-| `REFUSED_STREAM` after a ping, so that the client sends the request again | Clients without transparent retries would fail their first write. Not tried. |
+| Pinging all connections constantly, and refusing a request without a recent ping | A client that does not read its socket while idle could never write. [Tried later](bug-late-etcd-write-after-stall.md). |
+| `REFUSED_STREAM` after a ping, so that the client sends the request again | Clients without transparent retries would fail their first write. [Tried later](bug-late-etcd-write-after-stall.md). |
 
 Test: `EtcdLateWriteTest.leaderDiscardsAWriteThatWaitedBeyondItsTimeout`, on the leader and through a follower.

@@ -10,6 +10,7 @@ import io.netty.handler.ssl.SslProvider;
 import io.revmirror.engine.model.Limits;
 import io.revmirror.etcd.call.Caller;
 import io.revmirror.etcd.call.CallerInterceptor;
+import io.revmirror.etcd.call.ConnectionPinger;
 import io.revmirror.etcd.call.CredentialMonitor;
 import io.revmirror.etcd.call.EndedStreamCloser;
 import io.revmirror.etcd.call.Http2Transport;
@@ -61,7 +62,14 @@ public final class EtcdServer implements AutoCloseable {
       @Nullable TlsReloader tls) {
     String urlScheme = tls == null ? "http" : "https";
     transport =
-        new Http2Transport(MAX_CONNECTION_COUNT, tls == null ? _ -> {} : tls::registerChannel);
+        new Http2Transport(
+            MAX_CONNECTION_COUNT,
+            channel -> {
+              ConnectionPinger.recordAcceptTime(channel);
+              if (tls != null) {
+                tls.registerChannel(channel);
+              }
+            });
     readers = environment.createWorkerPool("etcd-reader", READER_THREAD_COUNT);
     watchLoops =
         IntStream.range(0, WATCH_LOOP_COUNT)
@@ -83,6 +91,7 @@ public final class EtcdServer implements AutoCloseable {
             .permitKeepAliveWithoutCalls(true)
             .addTransportFilter(new CredentialMonitor(store, transport))
             .addTransportFilter(new EndedStreamCloser(transport))
+            .addTransportFilter(new ConnectionPinger(transport))
             .addStreamTracerFactory(requestMeter)
             .intercept(requestMeter)
             .intercept(new CallerInterceptor(store))

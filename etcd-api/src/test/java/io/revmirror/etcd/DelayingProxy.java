@@ -1,5 +1,6 @@
 package io.revmirror.etcd;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.net.HostAndPort;
@@ -41,6 +42,10 @@ final class DelayingProxy implements AutoCloseable {
   synchronized void setPaused(boolean isPaused) throws IOException {
     flushBuffer();
     this.isPaused = isPaused;
+  }
+
+  synchronized boolean isBuffered(String text) {
+    return buffer.toString(ISO_8859_1).contains(text);
   }
 
   synchronized void flushBuffer() throws IOException {

@@ -35,13 +35,18 @@ class EtcdDeadlineRenewalTest {
     }
   }
 
-  /** The timeout is 3 s and the pause 2 s, so the first deadline ends within 1 s. */
+  /**
+   * The timeout is 3 s and the last acknowledged ping 2 s old, so the first deadline ends within 1
+   * s.
+   */
   private static long writeWhileLeaderIsBlocked(EtcdCluster cluster) throws Exception {
     PutRequest put =
         PutRequest.newBuilder().setKey(EtcdConnection.toBytes("key-" + UUID.randomUUID())).build();
-    try (EtcdConnection etcd = new EtcdConnection(cluster.getAddress(1))) {
+    try (DelayingProxy proxy = new DelayingProxy(cluster.getAddress(1));
+        EtcdConnection etcd = new EtcdConnection(proxy.getAddress())) {
       etcd.putRow("other", "");
-      waitForMillis(2000);
+      proxy.setPaused(true);
+      waitForMillis(2250);
       CompletableFuture<Boolean> release = cluster.blockCoreLoop(1);
       Future<PutResponse> response;
       try {
@@ -49,6 +54,7 @@ class EtcdDeadlineRenewalTest {
             KVGrpc.newFutureStub(etcd.getChannel())
                 .withDeadlineAfter(Duration.ofSeconds(3))
                 .put(put);
+        proxy.setPaused(false);
         waitForMillis(1100);
       } finally {
         release.complete(true);

@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class EtcdLateWriteTest extends ThreeNodeFixture {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final String PING_PAYLOAD = "revmirro";
   private static final PutRequest GRANT = PutRequest.newBuilder().setKey(toBytes("grant")).build();
 
   @AutoClose private DelayingProxy proxy;
@@ -47,6 +48,8 @@ class EtcdLateWriteTest extends ThreeNodeFixture {
 
   @Test
   void executesADelayedWriteOnlyOnceItsClientAnswers() throws Exception {
+    // The node sends no periodic ping while the acknowledgment of this one is delayed.
+    await().atMost(TIMEOUT).until(() -> proxy.isBuffered(PING_PAYLOAD));
     var response = KVGrpc.newFutureStub(delayed.getChannel()).put(GRANT);
     Thread.sleep(1200);
     proxy.flushBuffer();

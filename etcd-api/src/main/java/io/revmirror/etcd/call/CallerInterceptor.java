@@ -31,6 +31,9 @@ public final class CallerInterceptor implements ServerInterceptor {
   private static final Metadata.Key<byte[]> UTF8_REASON_HEADER =
       Metadata.Key.of("revmirror-reason-bin", Metadata.BINARY_BYTE_MARSHALLER);
 
+  private static final Metadata.Key<String> USER_AGENT_HEADER =
+      Metadata.Key.of("user-agent", Metadata.ASCII_STRING_MARSHALLER);
+
   private final StoreService store;
 
   public CallerInterceptor(StoreService store) {
@@ -66,6 +69,8 @@ public final class CallerInterceptor implements ServerInterceptor {
                   + CommitOrigin.MAX_REASON_BYTES
                   + " bytes"));
     }
+    Http2Call.getCurrent()
+        .setUserAgent(Objects.requireNonNullElse(headers.get(USER_AGENT_HEADER), ""));
     InetSocketAddress address =
         (InetSocketAddress)
             Objects.requireNonNull(call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
+import io.grpc.Status;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -16,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +37,13 @@ public final class Http2Call {
   /** The compression flag and the length. */
   private static final int MESSAGE_PREFIX_BYTES = 5;
 
+  /** The user agents of libraries that repeat a call after {@code REFUSED_STREAM}. */
+  private static final Pattern REPEATING_USER_AGENT =
+      Pattern.compile("\\bgrpc-(go|java-netty|node-js)/");
+
+  /** grpc-go keeps 256 KiB of a request for its repetition, and the other libraries 1 MiB. */
+  private static final int MAX_REPEATED_REQUEST_BYTES = 250 << 10;
+
   private final ServerCall<?, ?> call;
   private final ChannelHandlerContext context;
   private final Http2ConnectionHandler handler;
@@ -42,6 +51,7 @@ public final class Http2Call {
   private final WriteGate gate;
   private final WriteGate.Arrival arrival;
   private final ReadProgress progress;
+  private String userAgent = "";
   private boolean isFlushScheduled;
   private volatile boolean hasAppliedWrite;
 
@@ -64,9 +74,29 @@ public final class Http2Call {
     return CONTEXT_KEY.get();
   }
 
-  /** See {@link WriteGate#admitWrite}. Call it from the service method. */
-  public CompletableFuture<WriteAdmission> admitWrite() {
-    return gate.admitWrite(arrival, Context.current());
+  void setUserAgent(String userAgent) {
+    this.userAgent = userAgent;
+  }
+
+  /**
+   * See {@link WriteGate#admitWrite}. Call it from the service method, before the call has any
+   * effect.
+   */
+  public CompletableFuture<WriteAdmission> admitWrite(int requestBytes) {
+    Context callContext = Context.current();
+    if (gate.isStalled(arrival, callContext)
+        && requestBytes <= MAX_REPEATED_REQUEST_BYTES
+        && REPEATING_USER_AGENT.matcher(userAgent).find()) {
+      gate.sendPingUnlessInFlight(); // Its acknowledgment precedes the repetition.
+      CompletableFuture<WriteAdmission> refusal = new CompletableFuture<>();
+      runAfterMessages(
+          () -> {
+            abortStream(Http2Error.REFUSED_STREAM);
+            refusal.completeExceptionally(Status.CANCELLED.asRuntimeException());
+          });
+      return refusal;
+    }
+    return gate.admitWrite(arrival, callContext);
   }
 
   /** Records that the leader has applied a write of this call, whose response is yet to be sent. */
@@ -123,15 +153,7 @@ public final class Http2Call {
                 "Canceling a {} call of {}, which does not read its responses",
                 call.getMethodDescriptor().getBareMethodName(),
                 context.channel().remoteAddress());
-            var _ = handler.resetStream(context, stream.id(), error.code(), context.newPromise());
-            // gRPC learns of the end of a stream only through an error.
-            handler.onError(
-                context,
-                true,
-                Http2Exception.streamError(
-                    stream.id(), Http2Error.STREAM_CLOSED, "the client does not read"));
-            stream.close();
-            context.channel().flush();
+            abortStream(error);
           }
         });
   }
@@ -139,6 +161,20 @@ public final class Http2Call {
   /** Closes the connection once its open calls have ended. */
   public void closeConnection() {
     var _ = context.channel().close();
+  }
+
+  private void abortStream(Http2Error error) {
+    if (stream.state() == Http2Stream.State.CLOSED) {
+      return;
+    }
+    var _ = handler.resetStream(context, stream.id(), error.code(), context.newPromise());
+    // gRPC learns of the end of a stream only through an error.
+    handler.onError(
+        context,
+        true,
+        Http2Exception.streamError(stream.id(), Http2Error.STREAM_CLOSED, "reset with %s", error));
+    stream.close();
+    context.channel().flush();
   }
 
   private void writeData(ByteBuf data, Runnable onReleased) {

@@ -40,6 +40,10 @@ import java.util.function.Supplier;
  * is late if the network delayed the request. The same holds after a first deadline that left less
  * than about half of the timeout, once a later PING has been acknowledged. Accepting a connection
  * proves nothing: its first request may have waited in a proxy or in the listen backlog.
+ *
+ * <p>{@link ConnectionPinger} keeps the last PING of the first kind recent, unless the network or
+ * the client stalls. {@link Http2Call} refuses a write that arrives after such a stall if its
+ * client repeats it, because the repetition has a current timeout.
  */
 final class WriteGate extends Http2FrameListenerDecorator {
   private static final AttributeKey<WriteGate> KEY = AttributeKey.valueOf("write-gate");
@@ -62,8 +66,12 @@ final class WriteGate extends Http2FrameListenerDecorator {
    * The arrival of the headers of a call.
    *
    * @param priorPingNanos when the last PING that had been acknowledged by then was sent
+   * @param stallNanos for how long the acknowledgment of the next PING had been overdue, or 0
    */
-  record Arrival(long arrivalNanos, long priorPingNanos) {}
+  record Arrival(long arrivalNanos, long priorPingNanos, long stallNanos) {}
+
+  /** A periodic PING measures no round trip, because an idle client may not read its socket. */
+  private record Ping(long sendNanos, boolean isPeriodic) {}
 
   /** {@code minPingNanos} is when the oldest PING that can show a waiting client was sent. */
   private record PendingWrite(
@@ -78,7 +86,7 @@ final class WriteGate extends Http2FrameListenerDecorator {
   private final Http2ConnectionHandler handler;
   private final Deadline.Ticker ticker;
   private final Set<PendingWrite> pendingWrites = new LinkedHashSet<>();
-  private final Queue<Long> unacknowledgedPingNanos = new ArrayDeque<>();
+  private final Queue<Ping> unacknowledgedPings = new ArrayDeque<>();
   private long acknowledgedPingNanos;
   private long lastRoundTripNanos;
 
@@ -108,7 +116,31 @@ final class WriteGate extends Http2FrameListenerDecorator {
   }
 
   Arrival recordArrival() {
-    return new Arrival(ticker.nanoTime(), acknowledgedPingNanos);
+    long nowNanos = ticker.nanoTime();
+    Ping oldest = unacknowledgedPings.peek();
+    long stallNanos = oldest == null ? 0 : nowNanos - oldest.sendNanos() - 2 * lastRoundTripNanos;
+    return new Arrival(nowNanos, acknowledgedPingNanos, Math.max(0, stallNanos));
+  }
+
+  /** Returns whether a stall of over a quarter of the timeout preceded {@code arrival}. */
+  boolean isStalled(Arrival arrival, Context callContext) {
+    return arrival.stallNanos() > getTimeoutNanos(arrival, callContext) / 4;
+  }
+
+  /** {@code sendNanos} may precede the current time, which only makes deadlines earlier. */
+  void sendPeriodicPing(long sendNanos) {
+    if (unacknowledgedPings.isEmpty()) {
+      sendPing(new Ping(sendNanos, true));
+    }
+  }
+
+  private long getTimeoutNanos(Arrival arrival, Context callContext) {
+    Deadline deadline = callContext.getDeadline();
+    return deadline == null
+        ? MAX_TIMEOUT_NANOS
+        : Math.min(MAX_TIMEOUT_NANOS, deadline.timeRemaining(NANOSECONDS))
+            + ticker.nanoTime()
+            - arrival.arrivalNanos();
   }
 
   /**
@@ -116,14 +148,8 @@ final class WriteGate extends Http2FrameListenerDecorator {
    * before.
    */
   CompletableFuture<WriteAdmission> admitWrite(Arrival arrival, Context callContext) {
-    Deadline deadline = callContext.getDeadline();
     lastWriteNanos = ticker.nanoTime();
-    lastTimeoutNanos =
-        deadline == null
-            ? MAX_TIMEOUT_NANOS
-            : Math.min(MAX_TIMEOUT_NANOS, deadline.timeRemaining(NANOSECONDS))
-                + lastWriteNanos
-                - arrival.arrivalNanos();
+    lastTimeoutNanos = getTimeoutNanos(arrival, callContext);
     PendingWrite write =
         new PendingWrite(
             callContext,
@@ -144,14 +170,17 @@ final class WriteGate extends Http2FrameListenerDecorator {
 
   @Override
   public void onPingAckRead(ChannelHandlerContext readContext, long payload) throws Http2Exception {
-    if (payload != PING_PAYLOAD || unacknowledgedPingNanos.isEmpty()) {
+    if (payload != PING_PAYLOAD || unacknowledgedPings.isEmpty()) {
       super.onPingAckRead(readContext, payload);
       return;
     }
-    acknowledgedPingNanos = unacknowledgedPingNanos.remove();
-    long sampleNanos = ticker.nanoTime() - acknowledgedPingNanos;
-    roundTripNanos = Math.min(sampleNanos, lastRoundTripNanos);
-    lastRoundTripNanos = sampleNanos;
+    Ping ping = unacknowledgedPings.remove();
+    acknowledgedPingNanos = ping.sendNanos();
+    if (!ping.isPeriodic()) {
+      long sampleNanos = ticker.nanoTime() - acknowledgedPingNanos;
+      roundTripNanos = Math.min(sampleNanos, lastRoundTripNanos);
+      lastRoundTripNanos = sampleNanos;
+    }
     for (PendingWrite write : List.copyOf(pendingWrites)) {
       if (tryAdmitWrite(write)) {
         pendingWrites.remove(write);
@@ -180,7 +209,7 @@ final class WriteGate extends Http2FrameListenerDecorator {
       remainingNanos =
           write.arrival().arrivalNanos()
               - nowNanos
-              - Math.min(lastRoundTripNanos, timeoutNanos / 4)
+              - Math.min(lastRoundTripNanos + write.arrival().stallNanos(), timeoutNanos / 4)
               + timeoutNanos;
     } else if (remainingNanos <= Math.max(0, timeoutNanos - roundTripNanos) / 2) {
       renewal = () -> renewAdmission(write);
@@ -222,7 +251,7 @@ final class WriteGate extends Http2FrameListenerDecorator {
     if (!isRefreshScheduled
         && lastRoundTripNanos > lastTimeoutNanos / 3
         && ticker.nanoTime() - lastWriteNanos < REFRESH_DURATION_NANOS
-        && unacknowledgedPingNanos.size() < MAX_PING_COUNT) {
+        && unacknowledgedPings.size() < MAX_PING_COUNT) {
       isRefreshScheduled = true;
       var _ =
           context
@@ -237,19 +266,19 @@ final class WriteGate extends Http2FrameListenerDecorator {
   private void refreshPing() {
     isRefreshScheduled = false;
     if (context.channel().isActive()) {
-      sendPing();
+      sendPing(new Ping(ticker.nanoTime(), false));
       scheduleRefresh();
     }
   }
 
-  private void sendPingUnlessInFlight() {
-    if (unacknowledgedPingNanos.isEmpty()) {
-      sendPing();
+  void sendPingUnlessInFlight() {
+    if (unacknowledgedPings.stream().allMatch(Ping::isPeriodic)) {
+      sendPing(new Ping(ticker.nanoTime(), false));
     }
   }
 
-  private void sendPing() {
-    unacknowledgedPingNanos.add(ticker.nanoTime());
+  private void sendPing(Ping ping) {
+    unacknowledgedPings.add(ping);
     var _ = handler.encoder().writePing(context, false, PING_PAYLOAD, context.newPromise());
     context.flush();
   }

@@ -73,7 +73,7 @@ final class LeaderWrites {
   CompletableFuture<EncodedTxnResponse> submitRequest(LeaderRequest request) {
     Context context = Context.current();
     Http2Call call = Http2Call.getCurrent();
-    return call.admitWrite()
+    return call.admitWrite(request.getSerializedSize())
         .thenCompose(admission -> submitAdmitted(request, admission, context, call));
   }
 

@@ -71,16 +71,46 @@ class WriteGateTest {
     assertThat(admitWriteAfterGap(900).resultNow().renewal()).isNull();
   }
 
-  /** The client sends the write at 0 ms, and the network delays it by 1,200 ms. */
   @Test
-  void delayedFirstWriteExpiresWithItsClient() throws Http2Exception {
-    nowMillis = 1200;
+  void firstWriteAfterAShortStallExpiresWithItsClient() throws Http2Exception {
+    CompletableFuture<WriteAdmission> admission = admitFirstWriteAfterStall(500);
+
+    assertThat(getDeadlineMillis(admission)).isEqualTo(TIMEOUT_MILLIS);
+  }
+
+  @Test
+  void onlyAPingThatIsOverdueByAQuarterOfTheTimeoutShowsAStall() throws Http2Exception {
+    admitWriteAfterGap(0).join();
+    nowMillis = 60_000;
+    assertThat(gate.isStalled(gate.recordArrival(), createCallContext())).isFalse();
+    gate.sendPeriodicPing(ticker.nanoTime());
+    nowMillis += 500;
+    assertThat(gate.isStalled(gate.recordArrival(), createCallContext())).isFalse();
+    nowMillis += 1;
+    assertThat(gate.isStalled(gate.recordArrival(), createCallContext())).isTrue();
+    assertThat(gate.isStalled(gate.recordArrival(), Context.ROOT)).isFalse();
+  }
+
+  @Test
+  void clientThatReadsOnlyDuringCallsGetsItsWholeTimeout() throws Http2Exception {
+    for (int callCount = 0; callCount < 2; callCount++) {
+      gate.sendPeriodicPing(ticker.nanoTime());
+      nowMillis += 60_000;
+      acknowledgePing();
+    }
     CompletableFuture<WriteAdmission> admission = receiveWrite();
     acknowledgePing();
-    long deadlineMillis = getDeadlineMillis(admission);
+
+    assertThat(getDeadlineMillis(admission)).isEqualTo(nowMillis + TIMEOUT_MILLIS);
+  }
+
+  /** {@link Http2Call} does not refuse a large write, or one of an unknown library. */
+  @Test
+  void delayedWriteThatCannotBeRepeatedExpiresWithItsClient() throws Http2Exception {
+    long deadlineMillis = getDeadlineMillis(admitFirstWriteAfterStall(1200));
 
     ExpectedFailure.assertFails(
-        "3200L", () -> assertThat(deadlineMillis).isLessThanOrEqualTo(TIMEOUT_MILLIS));
+        "2700L", () -> assertThat(deadlineMillis).isLessThanOrEqualTo(TIMEOUT_MILLIS));
   }
 
   /** The round trip is 1,200 ms, so the reply must leave by 1,400 ms. */
@@ -106,6 +136,17 @@ class WriteGateTest {
     return second;
   }
 
+  /** The client connects and sends the write at 0 ms, and it arrives at {@code stallMillis}. */
+  private CompletableFuture<WriteAdmission> admitFirstWriteAfterStall(long stallMillis)
+      throws Http2Exception {
+    gate.sendPeriodicPing(0);
+    nowMillis = stallMillis;
+    CompletableFuture<WriteAdmission> admission = receiveWrite();
+    acknowledgePing();
+    acknowledgePing();
+    return admission;
+  }
+
   private CompletableFuture<WriteAdmission> renewAtDeadline(
       CompletableFuture<WriteAdmission> admission) {
     nowMillis = getDeadlineMillis(admission);
@@ -115,11 +156,14 @@ class WriteGateTest {
   }
 
   private CompletableFuture<WriteAdmission> receiveWrite() {
-    channel.freezeTime(); // The timer of the deadline must not fire.
-    callContext =
-        Context.ROOT.withDeadline(
-            Deadline.after(TIMEOUT_MILLIS, MILLISECONDS, ticker), channel.eventLoop());
+    callContext = createCallContext();
     return gate.admitWrite(gate.recordArrival(), callContext);
+  }
+
+  private Context.CancellableContext createCallContext() {
+    channel.freezeTime(); // The timer of the deadline must not fire.
+    return Context.ROOT.withDeadline(
+        Deadline.after(TIMEOUT_MILLIS, MILLISECONDS, ticker), channel.eventLoop());
   }
 
   private void acknowledgePing() throws Http2Exception {
