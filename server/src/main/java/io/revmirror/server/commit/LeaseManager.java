@@ -26,7 +26,6 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -266,10 +265,7 @@ public final class LeaseManager implements BackgroundJob {
               MIN_RETRY_DELAY_MILLIS,
               MAX_RETRY_DELAY_MILLIS);
       replaceTimer(new Timer(timer.lease(), timer.deadlineMillis(), nowMillis + delayMillis));
-      Throwable cause =
-          error instanceof CompletionException && error.getCause() != null
-              ? error.getCause()
-              : error;
+      Throwable cause = LeaseRevocation.unwrapError(error);
       failuresByLeaseId.put(lease.id(), String.valueOf(cause.getMessage()));
     }
   }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,13 @@ final class LeaseRevocation {
     return other != null && other.nonce() == lease.nonce();
   }
 
+  /** Returns the cause of a dependent stage's failure. */
+  static Throwable unwrapError(Throwable error) {
+    return error instanceof CompletionException && error.getCause() != null
+        ? error.getCause()
+        : error;
+  }
+
   /** The future gives the revision of the last step. */
   CompletableFuture<Long> startRevocation() {
     submitStep();
@@ -72,7 +80,7 @@ final class LeaseRevocation {
                   if (error == null) {
                     onStepCommitted(step, keys);
                   } else {
-                    onStepFailed(error, keys);
+                    onStepFailed(unwrapError(error), keys);
                   }
                 });
   }

@@ -80,6 +80,7 @@ class LeaseTest {
     assertThat(renewLease()).isTrue();
     passSeconds(5);
     assertThat(getRowCount()).isEqualTo(1000);
+    assertThat(leader.getEvaluationCount()).as("evaluations").isEqualTo(evaluationCount + 1);
 
     startExpiries(6);
     leader.advanceTime(Duration.ofSeconds(1));
