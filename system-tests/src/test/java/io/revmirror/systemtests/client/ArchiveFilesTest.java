@@ -210,6 +210,39 @@ class ArchiveFilesTest {
   }
 
   @Test
+  void diskThatFillsWithinOneSnapshotIntervalIsFreedByALowerRetention() throws IOException {
+    SimulatedDisk disk = new SimulatedDisk(1);
+    disk.setCapacityBytes(20_000);
+    try (ArchiveWriter writer = openWriter(disk);
+        Engine engine = OffHeapEngine.createEmpty(1, 0)) {
+      addSnapshot(disk, writer, engine);
+      assertThatThrownBy(
+              () -> {
+                while (true) {
+                  ChangeBatch batch = createBatch(writer.getRevision(), writer.getHistoryHash());
+                  engine.apply(batch);
+                  engine.publish();
+                  writer.appendBatch(batch);
+                  writer.saveCatalog();
+                  if (writer.isSnapshotDue()) {
+                    addSnapshot(disk, writer, engine);
+                  }
+                }
+              })
+          .isInstanceOfAny(IOException.class, CompletionException.class);
+    }
+
+    BackupSchedule schedule = new BackupSchedule(Duration.ofSeconds(1), Duration.ofSeconds(1));
+    try (ArchiveWriter writer = openWriter(disk, schedule)) {
+      elapsedMillis += 1000;
+      writer.expireHistory();
+      assertThat(disk.getUsableBytes(DIRECTORY)).isGreaterThan(10_000);
+      appendBatch(writer);
+      assertThat(writer.getSavedCatalog().getRestorableRevision()).isEqualTo(writer.getRevision());
+    }
+  }
+
+  @Test
   void expiryKeepsTheSnapshotThatSubstitutesForADamagedOne() throws IOException {
     SimulatedDisk disk = createBackup();
     BackupSchedule schedule = new BackupSchedule(Duration.ofSeconds(7), Duration.ofSeconds(10));

@@ -156,6 +156,10 @@ public final class ArchiveWriter implements Closeable {
   /** Returns the file that {@link #addSnapshot} takes. Call it before requesting the snapshot. */
   public synchronized Path beginDownload() {
     downloadUptimeMillis = getUptimeMillis();
+    if (isSpaceLow() && segments.getLast().fileBytes() > 0) {
+      // A segment that continues beyond the snapshot would expire only with the next one.
+      startSegment();
+    }
     return downloadPath;
   }
 
@@ -267,10 +271,14 @@ public final class ArchiveWriter implements Closeable {
     revocations = currentRevocations;
   }
 
-  /** Returns whether the snapshot interval has passed, or the last revision needs a lost file. */
+  /**
+   * Returns whether the snapshot interval has passed, the last revision needs a lost file, or the
+   * disk is about to fill.
+   */
   public synchronized boolean isSnapshotDue() {
     Catalog catalog = savedCatalog;
     return catalog.getRestorableRevision() < catalog.getLastRevision()
+        || isSpaceLow()
         || catalog
             .findNewestIntactSnapshot()
             .filter(
@@ -376,6 +384,24 @@ public final class ArchiveWriter implements Closeable {
         snapshots,
         segments,
         lostFileNames);
+  }
+
+  /**
+   * Returns whether the segments after the newest snapshot exceed the free space, while another
+   * snapshot still fits. They can expire only after that snapshot, which a full disk cannot take.
+   */
+  private boolean isSpaceLow() {
+    if (snapshots.isEmpty()) {
+      return false;
+    }
+    SnapshotEntry newest = snapshots.getLast();
+    long segmentBytes =
+        segments.stream()
+            .filter(segment -> segment.baseRevision() >= newest.revision())
+            .mapToLong(Segment::fileBytes)
+            .sum();
+    long usableBytes = disk.getUsableBytes(directory);
+    return newest.fileBytes() < usableBytes && usableBytes < segmentBytes;
   }
 
   private long getUptimeMillis() {
