@@ -130,11 +130,16 @@ final class StatusChecks {
                     "the cluster has no leader; " + status.describeUnreadyNodes()));
   }
 
-  /** Returns {@code revision} if every node that follows a leader has compacted up to it. */
+  /**
+   * Returns {@code revision} if every node that follows a leader has compacted up to it. Replicas
+   * compact too, but none is waited for.
+   */
   static long requireCompacted(ClusterStatus status, long revision) {
+    Topology topology = getLeaderStatus(status).topology();
     for (NodeReport node : status.nodes()) {
       NodeStatus nodeStatus = DefaultNodeReport.getStatus(node);
       if (nodeStatus != null
+          && !topology.isReplica(node.id())
           && nodeStatus.topology().leaderId() != 0
           && nodeStatus.replica().oldestRevision() < revision) {
         throw Failures.fromCode(
@@ -142,7 +147,6 @@ final class StatusChecks {
             "node " + node.id() + " has not yet compacted its history up to revision " + revision);
       }
     }
-    requireLeader(status);
     return revision;
   }
 

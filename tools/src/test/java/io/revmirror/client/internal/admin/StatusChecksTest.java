@@ -84,6 +84,24 @@ class StatusChecksTest {
         .containsExactly(1, 1, 0);
   }
 
+  @Test
+  void compactionWaitsForAVoterButNotForAReplica() {
+    StatusChecks.requireCompacted(createClusterWithUncompactedNode(Member.Kind.REPLICA), 10);
+    assertThatThrownBy(
+            () ->
+                StatusChecks.requireCompacted(
+                    createClusterWithUncompactedNode(Member.Kind.VOTER), 10))
+        .hasMessageContaining("node 2 has not yet compacted");
+  }
+
+  private static ClusterStatus createClusterWithUncompactedNode(Member.Kind kind) {
+    Member leader = new Member(1, new Endpoint("127.0.0.1", 1), true);
+    Member other = new Member(2, new Endpoint("127.0.0.1", 2), kind);
+    Topology topology = new Topology(1, 1, List.of(leader, other));
+    return new ClusterStatus(
+        List.of(createReport(leader, topology, 10), createReport(other, topology, 1)));
+  }
+
   /** Returns ready voters that have synced the whole log. Node 1 leads. */
   private static ClusterStatus createCluster(long... appliedRevisions) {
     List<Member> members =
@@ -109,7 +127,7 @@ class StatusChecksTest {
             true,
             "",
             topology,
-            new ReplicaStatus(appliedRevision, 0, 0, 0, 0, 0, 0, 0, List.of()),
+            new ReplicaStatus(appliedRevision, appliedRevision, 0, 0, 0, 0, 0, 0, List.of()),
             CommitLatency.NONE,
             List.of(),
             List.of(),
