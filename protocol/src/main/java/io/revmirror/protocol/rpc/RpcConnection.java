@@ -40,7 +40,14 @@ import org.jspecify.annotations.Nullable;
  * discarded.
  */
 public final class RpcConnection {
-  private record CallTimeout(long nanos, boolean isIdle, long maxUploadNanos) {}
+  /** What restarts the timeout of a call. */
+  private enum Progress {
+    NONE,
+    UPLOAD,
+    DOWNLOAD
+  }
+
+  private record CallTimeout(long nanos, Progress progress, long maxUploadNanos) {}
 
   private final Endpoint endpoint;
   private final EventLoop loop;
@@ -148,7 +155,7 @@ public final class RpcConnection {
   /** Sends a request. Any outcome but a {@code replyType} reply is an {@link RpcException}. */
   public <T extends Message> CompletableFuture<T> call(
       Message request, Class<T> replyType, long timeoutNanos) {
-    return submitCall(request, replyType, new CallTimeout(timeoutNanos, /* isIdle= */ false, 0));
+    return submitCall(request, replyType, new CallTimeout(timeoutNanos, Progress.NONE, 0));
   }
 
   /**
@@ -162,7 +169,14 @@ public final class RpcConnection {
   public <T extends Message> CompletableFuture<T> callWithIdleTimeout(
       Message request, Class<T> replyType, long timeoutNanos, long maxUploadNanos) {
     return submitCall(
-        request, replyType, new CallTimeout(timeoutNanos, /* isIdle= */ true, maxUploadNanos));
+        request, replyType, new CallTimeout(timeoutNanos, Progress.UPLOAD, maxUploadNanos));
+  }
+
+  /**
+   * Like {@link #call(Message, long)}, but the timeout restarts while bytes of a message arrive.
+   */
+  public CompletableFuture<Message> callForLargeReply(Message request, long timeoutNanos) {
+    return submitCall(request, Message.class, new CallTimeout(timeoutNanos, Progress.DOWNLOAD, 0));
   }
 
   private <T extends Message> CompletableFuture<T> submitCall(
@@ -331,12 +345,17 @@ public final class RpcConnection {
         () -> {
           CallTimeout next =
               new CallTimeout(
-                  timeout.nanos(), timeout.isIdle(), timeout.maxUploadNanos() - timeout.nanos());
+                  timeout.nanos(), timeout.progress(), timeout.maxUploadNanos() - timeout.nanos());
           boolean hasProgressed =
-              hasReplyAfter(initialAnsweredId)
-                  || (uploadProgressCount > initialProgressCount
-                      && (next.maxUploadNanos() > 0 || hasUnexpiredUploadBefore(requestId)));
-          if (timeout.isIdle() && hasProgressed && !hasReplyAfter(requestId)) {
+              switch (timeout.progress()) {
+                case NONE -> false;
+                case UPLOAD ->
+                    hasReplyAfter(initialAnsweredId)
+                        || (uploadProgressCount > initialProgressCount
+                            && (next.maxUploadNanos() > 0 || hasUnexpiredUploadBefore(requestId)));
+                case DOWNLOAD -> connection.isReceivingMessage(timeout.nanos());
+              };
+          if (hasProgressed && !hasReplyAfter(requestId)) {
             pendingCalls.computeIfPresent(
                 requestId,
                 (_, call) -> call.withTimer(startTimer(requestId, next), next.maxUploadNanos()));

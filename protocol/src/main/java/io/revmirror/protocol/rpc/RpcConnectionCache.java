@@ -36,17 +36,29 @@ public final class RpcConnectionCache {
         .thenCompose(connection -> callOrClose(connection, request, timeoutNanos));
   }
 
+  /** Like {@link #call}, with the timeout of {@link RpcConnection#callForLargeReply}. */
+  public CompletableFuture<Message> callForLargeReply(
+      Endpoint endpoint, Message request, long timeoutNanos) {
+    return getOrOpenConnection(endpoint)
+        .thenCompose(
+            connection ->
+                closeIfUnanswered(connection, connection.callForLargeReply(request, timeoutNanos)));
+  }
+
   /** Like {@link #call}, on a result of {@link #getOrOpenConnection}. */
   public static CompletableFuture<Message> callOrClose(
       RpcConnection connection, Message request, long timeoutNanos) {
-    return connection
-        .call(request, timeoutNanos)
-        .whenComplete(
-            (_, exception) -> {
-              if (exception != null && RpcException.from(exception).isPossiblySent()) {
-                connection.close();
-              }
-            });
+    return closeIfUnanswered(connection, connection.call(request, timeoutNanos));
+  }
+
+  private static CompletableFuture<Message> closeIfUnanswered(
+      RpcConnection connection, CompletableFuture<Message> reply) {
+    return reply.whenComplete(
+        (_, exception) -> {
+          if (exception != null && RpcException.from(exception).isPossiblySent()) {
+            connection.close();
+          }
+        });
   }
 
   public synchronized void close() {

@@ -15,9 +15,11 @@ import io.revmirror.protocol.WireVersion;
  *     only they receive the manifest's attachment.
  * @param scope the keyspaces whose chunks the manifest lists
  * @param includesLeases whether the attachment is to be the etcd leases, for a backup
+ * @param offset the bytes of the manifest received so far. If it is positive, the request is for
+ *     the next part of the manifest whose revision is exactly {@code minRevision}.
  */
 public record ManifestRequest(
-    long minRevision, long minLogIndex, Scope scope, boolean includesLeases)
+    long minRevision, long minLogIndex, Scope scope, boolean includesLeases, int offset)
     implements SnapshotRequest, VersionedMessage {
   public ManifestRequest(long minRevision, long minLogIndex) {
     this(minRevision, minLogIndex, Scope.ALL);
@@ -27,12 +29,17 @@ public record ManifestRequest(
     this(minRevision, minLogIndex, scope, false);
   }
 
+  public ManifestRequest(long minRevision, long minLogIndex, Scope scope, boolean includesLeases) {
+    this(minRevision, minLogIndex, scope, includesLeases, 0);
+  }
+
   public static ManifestRequest readFrom(ByteReader reader, WireVersion version) {
     return new ManifestRequest(
         reader.readVarLong(),
         reader.readVarLong(),
         ScopeField.readScope(reader, version),
-        version.isAtLeast(WireVersion.V0_6_0) && reader.readBoolean());
+        version.isAtLeast(WireVersion.V0_6_0) && reader.readBoolean(),
+        version.isAtLeast(WireVersion.V0_7_0) ? reader.readVarInt() : 0);
   }
 
   @Override
@@ -41,6 +48,9 @@ public record ManifestRequest(
     ScopeField.writeScope(scope, writer, version);
     if (version.isAtLeast(WireVersion.V0_6_0)) {
       writer.writeBoolean(includesLeases); // A cluster with a node of 0.5.0 has none.
+    }
+    if (version.isAtLeast(WireVersion.V0_7_0)) {
+      writer.writeVarInt(offset);
     }
   }
 }

@@ -20,6 +20,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks every node for its newest snapshot, and selects the newest that a follower has. The leader's
@@ -31,14 +32,19 @@ final class ManifestSelection {
 
   private static final Comparator<Offer> PREFERENCE =
       Comparator.comparing((Offer offer) -> !offer.reply().isLeader())
-          .thenComparingLong(offer -> offer.manifest().revision());
+          .thenComparingLong(Offer::revision);
 
-  private record Offer(Endpoint node, SnapshotManifest manifest, ManifestReply reply) {}
+  /** The manifest is null if {@code reply} has only its first part. */
+  private record Offer(Endpoint node, @Nullable SnapshotManifest manifest, ManifestReply reply) {
+    long revision() {
+      return manifest == null ? reply.revision() : manifest.revision();
+    }
+  }
 
   private final EventLoop loop;
   private final SourceConnections connections;
   private final int nodeCount;
-  private final boolean includesLeases;
+  private final DownloadOptions options;
   private final CompletableFuture<SnapshotManifest> result = new CompletableFuture<>();
   private final List<Offer> offers = new ArrayList<>();
   private final List<Failure> failures = new ArrayList<>();
@@ -50,7 +56,7 @@ final class ManifestSelection {
     this.connections = connections;
     this.loop = loop;
     nodeCount = options.nodes().size();
-    includesLeases = options.includesLeases();
+    this.options = options;
   }
 
   static CompletableFuture<SnapshotManifest> selectManifest(
@@ -63,11 +69,7 @@ final class ManifestSelection {
             options.scope(),
             options.includesLeases());
     for (Endpoint node : options.nodes()) {
-      connections.sendRequest(
-          node,
-          request,
-          NodeSources.INITIAL_TIMEOUT_NANOS,
-          reply -> selection.onReply(node, reply));
+      connections.requestLargeReply(node, request, reply -> selection.onReply(node, reply));
     }
     selection.completeIfAllReplied();
     return selection.result;
@@ -84,7 +86,11 @@ final class ManifestSelection {
 
   private void addOffer(Endpoint node, ManifestReply reply) {
     try {
-      offers.add(new Offer(node, SnapshotManifest.decode(reply.bytes()), reply));
+      offers.add(
+          new Offer(
+              node,
+              reply.remainingBytes() > 0 ? null : SnapshotManifest.decode(reply.bytes()),
+              reply));
       if (!reply.isLeader()) {
         loop.schedule(REMAINING_REPLIES_TIMEOUT_NANOS, this::completeSelection);
       }
@@ -106,10 +112,11 @@ final class ManifestSelection {
     isSelected = true;
     if (!offers.isEmpty()) {
       Offer offer = Collections.max(offers, PREFERENCE);
-      if (offer.reply().omittedBytes() == 0) {
-        result.complete(offer.manifest());
+      SnapshotManifest manifest = offer.manifest();
+      if (manifest == null) {
+        fetchManifestPart(offer, new ByteWriter().writeRaw(offer.reply().bytes()));
       } else {
-        fetchAttachment(offer, new ByteWriter());
+        acceptManifest(offer, manifest);
       }
       return;
     }
@@ -121,37 +128,73 @@ final class ManifestSelection {
             "no node offers a snapshot: " + failures.stream().map(Failure::message).toList()));
   }
 
-  private void fetchAttachment(Offer offer, ByteWriter received) {
-    connections.sendRequest(
+  private void fetchManifestPart(Offer offer, ByteWriter received) {
+    connections.requestLargeReply(
         offer.node(),
-        new AttachmentRequest(offer.manifest().revision(), received.getSize(), includesLeases),
-        NodeSources.INITIAL_TIMEOUT_NANOS,
+        new ManifestRequest(
+            offer.revision(),
+            options.minLogIndex(),
+            options.scope(),
+            options.includesLeases(),
+            received.getSize()),
+        reply -> {
+          if (!(reply instanceof ManifestReply part)) {
+            failFetch(offer, "manifest", reply.toString());
+          } else if (part.remainingBytes() > 0) {
+            fetchManifestPart(offer, received.writeRaw(part.bytes()));
+          } else {
+            completeManifest(offer, received.writeRaw(part.bytes()).toByteArray());
+          }
+        });
+  }
+
+  /** Parts of two checkpoints of the same revision fail the manifest's checksum. */
+  private void completeManifest(Offer offer, byte[] bytes) {
+    try {
+      acceptManifest(offer, SnapshotManifest.decode(bytes));
+    } catch (MalformedDataException e) {
+      failFetch(offer, "manifest", String.valueOf(e.getMessage()));
+    }
+  }
+
+  private void acceptManifest(Offer offer, SnapshotManifest manifest) {
+    if (offer.reply().omittedBytes() == 0) {
+      result.complete(manifest);
+    } else {
+      fetchAttachment(offer, manifest, new ByteWriter());
+    }
+  }
+
+  private void fetchAttachment(Offer offer, SnapshotManifest manifest, ByteWriter received) {
+    connections.requestLargeReply(
+        offer.node(),
+        new AttachmentRequest(offer.revision(), received.getSize(), options.includesLeases()),
         reply -> {
           if (!(reply instanceof ChunkReply(byte[] part))) {
-            failAttachment(offer, reply.toString());
+            failFetch(offer, "attachment", reply.toString());
           } else if (received.writeRaw(part).getSize() < offer.reply().omittedBytes()) {
-            fetchAttachment(offer, received);
+            fetchAttachment(offer, manifest, received);
           } else {
-            completeAttachment(offer, received.toByteArray());
+            completeAttachment(offer, manifest, received.toByteArray());
           }
         });
   }
 
   /** The node may have replaced its checkpoint with another of the same revision. */
-  private void completeAttachment(Offer offer, byte[] attachment) {
+  private void completeAttachment(Offer offer, SnapshotManifest manifest, byte[] attachment) {
     if (ManifestReply.computeChecksum(attachment) == offer.reply().omittedChecksum()) {
-      result.complete(offer.manifest().withAttachment(attachment));
+      result.complete(manifest.withAttachment(attachment));
     } else {
-      failAttachment(offer, "it does not match its checksum");
+      failFetch(offer, "attachment", "it does not match its checksum");
     }
   }
 
-  private void failAttachment(Offer offer, String cause) {
+  private void failFetch(Offer offer, String partName, String cause) {
     result.completeExceptionally(
         new RpcException(
             ErrorCode.SNAPSHOT_UNAVAILABLE,
             RpcException.Delivery.ANSWERED,
-            "cannot fetch the attachment of the %s from %s: %s"
-                .formatted(offer.manifest(), offer.node(), cause)));
+            "cannot fetch the %s of the snapshot of revision %d from %s: %s"
+                .formatted(partName, offer.revision(), offer.node(), cause)));
   }
 }

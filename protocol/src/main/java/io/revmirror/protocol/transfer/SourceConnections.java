@@ -9,6 +9,7 @@ import io.revmirror.protocol.rpc.RpcConnectionCache;
 import io.revmirror.protocol.rpc.RpcException;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.protocol.runtime.Network;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** The connections of one download, opened on demand. Confined to the download's loop. */
@@ -28,9 +29,21 @@ final class SourceConnections {
    */
   void sendRequest(
       Endpoint endpoint, Message request, long timeoutNanos, Consumer<Message> replyHandler) {
-    if (isClosed) {
-      return;
+    if (!isClosed) {
+      handleReply(connections.call(endpoint, request, timeoutNanos), replyHandler);
     }
+  }
+
+  /** Like {@link #sendRequest}, but only silence times out, however long the reply takes. */
+  void requestLargeReply(Endpoint endpoint, Message request, Consumer<Message> replyHandler) {
+    if (!isClosed) {
+      handleReply(
+          connections.callForLargeReply(endpoint, request, NodeSources.INITIAL_TIMEOUT_NANOS),
+          replyHandler);
+    }
+  }
+
+  private void handleReply(CompletableFuture<Message> call, Consumer<Message> replyHandler) {
     Consumer<Message> receiver =
         reply -> {
           if (!isClosed) {
@@ -38,7 +51,7 @@ final class SourceConnections {
           }
         };
     DiskTasks.handleResult(
-        connections.call(endpoint, request, timeoutNanos),
+        call,
         loop,
         receiver,
         error ->

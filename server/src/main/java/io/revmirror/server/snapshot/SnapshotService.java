@@ -55,6 +55,9 @@ public final class SnapshotService {
   /** A larger attachment is sent in parts of this size, because it may exceed a frame. */
   private static final int ATTACHMENT_PART_BYTES = 1 << 20;
 
+  /** The same for the rest of a manifest, which is encoded again for each part. */
+  private static final int MANIFEST_PART_BYTES = 8 << 20;
+
   /** About 100 small commits a second. Below it, a leader serves downloads like a follower. */
   private static final double MIN_BUSY_LOG_BYTES_PER_SECOND = 32_000;
 
@@ -185,7 +188,8 @@ public final class SnapshotService {
       return new Failure(
           ErrorCode.PERMISSION_DENIED, "only store nodes may request a checkpoint by log index");
     }
-    Checkpoint checkpoint = store.findNewest();
+    Checkpoint checkpoint =
+        request.offset() == 0 ? store.findNewest() : store.findByRevision(request.minRevision());
     SnapshotManifest manifest =
         checkpoint != null ? checkpoint.getManifest() : createEmptyManifest();
     long logIndex = checkpoint != null ? checkpoint.logIndex() : 0;
@@ -215,9 +219,11 @@ public final class SnapshotService {
     }
     holds.renewHold(manifest.revision());
     if (request.includesLeases()) {
-      return createManifestReply(manifest.withAttachment(readLeaseTable(checkpoint)));
+      manifest = manifest.withAttachment(readLeaseTable(checkpoint));
+    } else if (!isForNode) {
+      manifest = manifest.withAttachment(new byte[0]);
     }
-    return createManifestReply(isForNode ? manifest : manifest.withAttachment(new byte[0]));
+    return createManifestReply(manifest, request.offset(), connection.getWireVersion());
   }
 
   private static byte[] readLeaseTable(@Nullable Checkpoint checkpoint) {
@@ -227,15 +233,26 @@ public final class SnapshotService {
             CheckpointAttachment.decode(checkpoint.getManifest()).stateAttachment());
   }
 
-  private ManifestReply createManifestReply(SnapshotManifest manifest) {
+  private Message createManifestReply(SnapshotManifest manifest, int offset, WireVersion version) {
     byte[] attachment = manifest.attachment();
-    return attachment.length > ATTACHMENT_PART_BYTES
-        ? new ManifestReply(
-            manifest.withAttachment(new byte[0]).encode(),
-            isLeader,
-            attachment.length,
-            ManifestReply.computeChecksum(attachment))
-        : new ManifestReply(manifest.encode(), isLeader);
+    boolean omitsAttachment = attachment.length > ATTACHMENT_PART_BYTES;
+    byte[] bytes = (omitsAttachment ? manifest.withAttachment(new byte[0]) : manifest).encode();
+    if (offset < 0 || offset >= bytes.length) {
+      return new Failure(
+          ErrorCode.SNAPSHOT_UNAVAILABLE,
+          "the manifest of the %s ends before offset %d".formatted(manifest, offset));
+    }
+    int endOffset =
+        version.isAtLeast(WireVersion.V0_7_0)
+            ? Math.min(bytes.length, offset + MANIFEST_PART_BYTES)
+            : bytes.length;
+    return new ManifestReply(
+        Arrays.copyOfRange(bytes, offset, endOffset),
+        isLeader,
+        omitsAttachment ? attachment.length : 0,
+        omitsAttachment ? ManifestReply.computeChecksum(attachment) : 0,
+        bytes.length - endOffset,
+        manifest.revision());
   }
 
   private Message findAttachmentPart(Identity identity, AttachmentRequest request) {

@@ -18,6 +18,12 @@ public final class SyntheticCheckpoint {
   /** Adds the checkpoint to {@code store}. Equal arguments give equal chunks. */
   public static void writeCheckpoint(CheckpointStore store, int chunkCount, int chunkBytes)
       throws IOException, NoSuchAlgorithmException {
+    writeCheckpoint(store, chunkCount, chunkBytes, IndexCatalog.EMPTY);
+  }
+
+  public static void writeCheckpoint(
+      CheckpointStore store, int chunkCount, int chunkBytes, IndexCatalog catalog)
+      throws IOException, NoSuchAlgorithmException {
     List<ChunkDescriptor> descriptors = new ArrayList<>();
     try (NewCheckpoint file = store.createCheckpoint(Integer.MAX_VALUE)) {
       for (int index = 0; index < chunkCount; index++) {
@@ -34,7 +40,7 @@ public final class SyntheticCheckpoint {
               2,
               0,
               0,
-              IndexCatalog.EMPTY,
+              catalog,
               descriptors,
               new CheckpointAttachment(SnapshotMetadata.EMPTY, new byte[0]).encode()));
     }
