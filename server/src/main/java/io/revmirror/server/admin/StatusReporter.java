@@ -77,6 +77,10 @@ final class StatusReporter {
     if (!isReady) {
       details.add(describeWait(raft));
       details.addAll(driver.listDialFailures());
+      String downloadFailure = driver.getStorage().getDownloadFailure();
+      if (!downloadFailure.isEmpty()) {
+        details.add("cannot store a snapshot: " + downloadFailure);
+      }
     }
     if (!diskProblem.isEmpty()) {
       details.add(diskProblem);

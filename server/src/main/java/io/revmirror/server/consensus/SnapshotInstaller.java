@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
 final class SnapshotInstaller {
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotInstaller.class);
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(250);
+  private static final long MAX_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(30_000);
 
   private final NodeContext context;
   private final RaftNode raft;
@@ -26,6 +27,7 @@ final class SnapshotInstaller {
   private final Runnable revocationPublisher;
   private final Runnable drainScheduler;
   private boolean isDownloading;
+  private long retryDelayNanos = RETRY_DELAY_NANOS;
 
   SnapshotInstaller(
       NodeContext context,
@@ -62,6 +64,7 @@ final class SnapshotInstaller {
 
   private void installSnapshot(LoadedCheckpoint checkpoint) {
     isDownloading = false;
+    retryDelayNanos = RETRY_DELAY_NANOS;
     if (raft.installSnapshot(checkpoint.metadata())) {
       leadership.closePipeline();
       revocationPublisher.run();
@@ -79,6 +82,11 @@ final class SnapshotInstaller {
   private void delayRetry(Throwable failure) {
     LOGGER.warn(
         "Node {} could not download a snapshot: {}", context.getNodeId(), failure.toString());
-    context.coreLoop().schedule(RETRY_DELAY_NANOS, () -> isDownloading = false);
+    // A local failure tends to recur, and each attempt loads the other nodes.
+    retryDelayNanos =
+        storage.getDownloadFailure().isEmpty()
+            ? RETRY_DELAY_NANOS
+            : Math.min(2 * retryDelayNanos, MAX_RETRY_DELAY_NANOS);
+    context.coreLoop().schedule(retryDelayNanos, () -> isDownloading = false);
   }
 }

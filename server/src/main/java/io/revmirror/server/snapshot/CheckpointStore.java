@@ -166,6 +166,17 @@ public final class CheckpointStore implements Closeable {
     return directory.estimateFreeBytes();
   }
 
+  /** Throws if the file system is known to lack {@code fileBytes} for a new checkpoint. Blocks. */
+  void requireFreeSpace(long fileBytes) throws IOException {
+    Path path = directory.getPath();
+    long usableBytes = directory.getDisk().getUsableBytes(path);
+    if (usableBytes > 0 && usableBytes < fileBytes) {
+      throw new IOException(
+          "the snapshot needs %d bytes, but the file system of %s has %d free"
+              .formatted(fileBytes, path, usableBytes));
+    }
+  }
+
   /** Starts a new checkpoint file. Blocks. */
   NewCheckpoint createCheckpoint(int syncIntervalBytes) throws IOException {
     Path path;

@@ -17,6 +17,7 @@ public final class InstallSink implements SnapshotSink<LoadedCheckpoint> {
   private final SnapshotLoader loader;
 
   public InstallSink(CheckpointStore store, SnapshotManifest manifest) throws IOException {
+    store.requireFreeSpace(manifest.getCompressedBytes());
     this.manifest = manifest;
     this.attachment = CheckpointAttachment.decode(manifest);
     this.file = store.createCheckpoint(SYNC_INTERVAL_BYTES);

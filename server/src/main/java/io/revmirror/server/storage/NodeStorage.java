@@ -6,6 +6,7 @@ import io.revmirror.engine.EngineView;
 import io.revmirror.engine.disk.DiskTasks;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.cluster.Hello;
+import io.revmirror.protocol.rpc.RpcException;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.protocol.transfer.BandwidthBudget;
@@ -36,6 +37,7 @@ import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +80,9 @@ public final class NodeStorage {
 
   /** Also true while a download waits for its space, which is that of the next checkpoint. */
   private boolean isDownloading;
+
+  /** Why this node could not store or load its last download, or empty. */
+  private String downloadFailure = "";
 
   private boolean needsCheckpointAfterDownload;
   private boolean isDamaged;
@@ -259,7 +264,18 @@ public final class NodeStorage {
         .thenRunAsync(this::deleteObsoleteFiles, this::runOnCoreLoop)
         .thenCompose(_ -> checkpoints.waitForDeletions())
         .thenComposeAsync(_ -> startDownload(otherNodes, minLogIndex), this::runOnCoreLoop)
-        .whenCompleteAsync((_, _) -> isDownloading = false, this::runOnCoreLoop);
+        .whenCompleteAsync((_, error) -> finishDownload(error), this::runOnCoreLoop);
+  }
+
+  /** Returns why the last download failed on this node, not at its sources, or an empty string. */
+  public String getDownloadFailure() {
+    return downloadFailure;
+  }
+
+  private void finishDownload(@Nullable Throwable error) {
+    isDownloading = false;
+    Throwable cause = error instanceof CompletionException ? error.getCause() : error;
+    downloadFailure = cause == null || cause instanceof RpcException ? "" : cause.toString();
   }
 
   private CompletableFuture<LoadedCheckpoint> startDownload(

@@ -185,6 +185,21 @@ class SnapshotTransferTest extends StorageTestBase {
     assertThat(replies.subList(1, replies.size())).containsExactly(refusal.get(), refusal.get());
   }
 
+  @Test
+  void nodeWithoutSpaceFetchesNoChunkAndReportsTheCause() throws IOException {
+    TestNode node = startNode(2);
+    node.disk.setCapacityBytes(node.disk.getUsedBytes() + SNAPSHOT_BYTES / 2);
+
+    assertThatThrownBy(() -> node.installCheckpointOf(nodes.getFirst()))
+        .hasRootCauseInstanceOf(IOException.class);
+    assertThat(getServedCopies()).isZero();
+    assertThat(node.storage.getDownloadFailure()).contains("the snapshot needs");
+
+    node.disk.setCapacityBytes(Long.MAX_VALUE);
+    node.installCheckpointOf(nodes.getFirst());
+    assertThat(node.storage.getDownloadFailure()).isEmpty();
+  }
+
   private CompletableFuture<Engine> startDownload() {
     SimulatedProcess mirror = startClientProcess();
     List<Endpoint> endpoints = nodes.stream().map(node -> node.endpoint).toList();

@@ -12,12 +12,15 @@ import io.revmirror.client.admin.NodeReport;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.admin.NodeRole;
 import io.revmirror.protocol.cluster.Member;
+import io.revmirror.protocol.snapshot.ManifestRequest;
 import io.revmirror.testkit.Machine;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -77,6 +80,36 @@ class ReplicaTest {
               .hasMessageContaining("node 4 is not a voter");
           assertThatThrownBy(admin.replaceMember(4, new Member(5, endpoint, true), TIMEOUT)::join)
               .hasMessageContaining("member add --replica");
+        });
+  }
+
+  @Test
+  void replicaWithoutSpaceBacksOffShowsTheCauseAndDelaysNoCompaction() throws IOException {
+    byte[] value = new byte[1_000_000];
+    new SplittableRandom(1).nextBytes(value);
+    fleet.runOnFirstMirror(
+        mirror -> IntStream.range(0, 8).forEach(id -> mirror.put(new byte[] {(byte) id}, value)));
+    fleet.compactHistory();
+    Machine machine = new Machine("replica4", fleet.scheduler, fleet.network);
+    machine.getDisk().setCapacityBytes(6_000_000);
+    Member replica = fleet.startReplica(4, machine);
+    AtomicInteger requestCount = new AtomicInteger();
+    machine
+        .getProcess()
+        .setSendInterceptor(
+            message -> {
+              requestCount.addAndGet(message instanceof ManifestRequest ? 1 : 0);
+              return message;
+            });
+
+    fleet.runAsOperator(
+        admin -> {
+          assertThatThrownBy(admin.addMember(replica, TIMEOUT)::join)
+              .hasMessageContaining("cannot store a snapshot");
+          assertThat(requestCount.get()).isBetween(3, 3 * 6);
+          admin.compact(TIMEOUT).join();
+          machine.getDisk().setCapacityBytes(Long.MAX_VALUE);
+          admin.addMember(replica, TIMEOUT.multipliedBy(3)).join();
         });
   }
 
