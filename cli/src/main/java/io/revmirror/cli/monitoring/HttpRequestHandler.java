@@ -16,7 +16,6 @@ import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.revmirror.engine.disk.DiskTasks;
 import io.revmirror.protocol.security.CertificateIdentity;
@@ -87,9 +86,7 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<HttpObject> {
     } else {
       Identity identity = tls == null ? Identity.LOOPBACK : findIdentity(tls);
       DiskTasks.handleResult(
-          routes
-              .handleRequest(new QueryStringDecoder(request.uri()).rawPath(), identity)
-              .orTimeout(REPLY_TIMEOUT_SECONDS, SECONDS),
+          routes.handleRequest(request.uri(), identity).orTimeout(REPLY_TIMEOUT_SECONDS, SECONDS),
           context.executor(),
           reply -> sendReply(context, reply),
           failure ->

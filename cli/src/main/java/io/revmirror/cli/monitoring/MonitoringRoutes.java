@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import io.revmirror.cli.admin.StatusDocument;
 import io.revmirror.cli.command.Json;
 import io.revmirror.client.admin.ClusterStatus;
@@ -25,11 +27,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Maps each path of the monitoring port to its reply. */
 final class MonitoringRoutes {
   private static final long LIVENESS_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+  private static final Pattern MIN_READY_PARAMETER =
+      Pattern.compile("(?:^|&)min-ready-seconds=([^&]*)");
 
   private final StoreNode node;
   private final NodeMetrics metrics;
@@ -47,6 +53,9 @@ final class MonitoringRoutes {
   private CompletableFuture<?> livenessCheck = completedFuture(true);
   private long livenessCheckNanos = System.nanoTime() - LIVENESS_INTERVAL_NANOS;
 
+  /** When a readiness check first found that the node had caught up. */
+  private @Nullable Long firstReadyNanos;
+
   MonitoringRoutes(StoreNode node, NodeMetrics metrics, DefaultAdminClient admin) {
     this.node = node;
     this.metrics = metrics;
@@ -60,7 +69,7 @@ final class MonitoringRoutes {
    *
    * @param identity null for a client without a certificate
    */
-  CompletableFuture<HttpReply> handleRequest(String path, @Nullable Identity identity) {
+  CompletableFuture<HttpReply> handleRequest(String uri, @Nullable Identity identity) {
     Failure revocation =
         identity != null && service.state() == Future.State.SUCCESS
             ? service.resultNow().checkRevocation(identity)
@@ -68,18 +77,12 @@ final class MonitoringRoutes {
     if (revocation != null) {
       return completedFuture(HttpReply.ofText(HttpResponseStatus.FORBIDDEN, revocation.message()));
     }
+    QueryStringDecoder target = new QueryStringDecoder(uri);
+    String path = target.rawPath();
     return switch (path) {
       case "/healthz" ->
           checkLiveness().thenApply(_ -> HttpReply.ofText(HttpResponseStatus.OK, "ok"));
-      case "/readyz" ->
-          identity == null
-              ? completedFuture(createReadinessReply(node.isReady(), "not ready"))
-              : findLocalStatus()
-                  .thenApply(
-                      status ->
-                          createReadinessReply(
-                              status.filter(NodeStatus::ready).isPresent(),
-                              status.map(NodeStatus::detail).orElse("starting")));
+      case "/readyz" -> checkReadiness(target.rawQuery(), identity != null);
       default ->
           identity != null && identity.canReadAll()
               ? handleRestrictedRequest(path, identity)
@@ -148,10 +151,52 @@ final class MonitoringRoutes {
         : completedFuture(Optional.empty());
   }
 
-  private HttpReply createReadinessReply(boolean isReady, String cause) {
-    if (isReady && !node.isVoterOrReplica()) {
-      return HttpReply.ofText(HttpResponseStatus.SERVICE_UNAVAILABLE, "not a voter");
+  private CompletableFuture<HttpReply> checkReadiness(String query, boolean showsCause) {
+    Matcher parameter = MIN_READY_PARAMETER.matcher(query);
+    boolean hasParameter = parameter.find();
+    if (hasParameter && !parameter.group(1).matches("\\d{1,9}")) {
+      return completedFuture(
+          HttpReply.ofText(
+              HttpResponseStatus.BAD_REQUEST,
+              "min-ready-seconds must be an integer from 0 to 999999999"));
     }
+    int minReadySeconds = hasParameter ? Integer.parseInt(parameter.group(1)) : 0;
+    if (!showsCause) {
+      boolean isReady = node.isReady() && findReadinessProblem(minReadySeconds).isEmpty();
+      return completedFuture(createReadinessReply(isReady, "not ready"));
+    }
+    return findLocalStatus()
+        .thenApply(
+            status -> {
+              if (status.filter(NodeStatus::ready).isEmpty()) {
+                return createReadinessReply(
+                    false, status.map(NodeStatus::detail).orElse("starting"));
+              }
+              String problem = findReadinessProblem(minReadySeconds);
+              return createReadinessReply(problem.isEmpty(), problem);
+            });
+  }
+
+  /** Returns why a node that has caught up cannot replace another one, or an empty string. */
+  private synchronized String findReadinessProblem(int minReadySeconds) {
+    if (service.state() != Future.State.SUCCESS) {
+      return "starting";
+    }
+    if (!node.isVoterOrReplica()) {
+      return "not a voter";
+    }
+    // It is never reset, because an election would then make all nodes unready for the whole delay.
+    if (firstReadyNanos == null) {
+      firstReadyNanos = System.nanoTime();
+    }
+    String diskProblem = service.resultNow().pollDisk();
+    return diskProblem.isEmpty()
+            && System.nanoTime() - firstReadyNanos < SECONDS.toNanos(minReadySeconds)
+        ? "first caught up less than " + minReadySeconds + " s ago"
+        : diskProblem;
+  }
+
+  private static HttpReply createReadinessReply(boolean isReady, String cause) {
     return isReady
         ? HttpReply.ofText(HttpResponseStatus.OK, "ready")
         : HttpReply.ofText(HttpResponseStatus.SERVICE_UNAVAILABLE, cause);

@@ -7,8 +7,6 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.group.ChannelGroup;
-import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
@@ -39,7 +37,7 @@ public final class MonitoringServer implements AutoCloseable {
   private final EventLoopGroup loopGroup =
       new MultiThreadIoEventLoopGroup(
           1, new DefaultThreadFactory("monitoring", true), NioIoHandler.newFactory());
-  private final ChannelGroup connections = new DefaultChannelGroup(loopGroup.next());
+  private final ConnectionLimiter connections = new ConnectionLimiter(MAX_CONNECTION_COUNT);
   private final @Nullable SslContext sslContext;
 
   private final DefaultAdminClient admin;
@@ -100,11 +98,7 @@ public final class MonitoringServer implements AutoCloseable {
             new ChannelInitializer<SocketChannel>() {
               @Override
               protected void initChannel(SocketChannel channel) {
-                if (connections.size() >= MAX_CONNECTION_COUNT) {
-                  var _ = channel.close();
-                  return;
-                }
-                connections.add(channel);
+                connections.addConnection(channel, channel.remoteAddress().getAddress());
                 if (sslContext != null) {
                   channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
                 }

@@ -126,6 +126,45 @@ class MonitoringServerTest {
   }
 
   @Test
+  void nodeWhoseDiskRefusesWritesIsHealthyButNotReady() throws IOException {
+    MonitoringRoutes routes = new MonitoringRoutes(cluster.getNode(1), null, null);
+    // The probe can neither open nor delete a directory that has an entry.
+    Path blocker = Files.createDirectories(cluster.getDataDirectory(1).resolve("sync-probe/entry"));
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> routes.handleRequest("/readyz", null).join().status().code() == 503);
+    assertThat(getPath(server, "/readyz")).startsWith("HTTP/1.1 503").contains("a test write");
+    assertThat(getPath(server, "/healthz")).startsWith("HTTP/1.1 200");
+
+    Files.delete(blocker);
+    await().atMost(TIMEOUT).until(() -> getPath(server, "/readyz").startsWith("HTTP/1.1 200"));
+  }
+
+  @Test
+  void minReadySecondsDelaysReadiness() throws IOException {
+    assertThat(getPath(server, "/readyz?min-ready-seconds=3600")).startsWith("HTTP/1.1 503");
+    assertThat(getPath(server, "/readyz?min-ready-seconds=-1")).startsWith("HTTP/1.1 400");
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> getPath(server, "/readyz?min-ready-seconds=1").startsWith("HTTP/1.1 200"));
+  }
+
+  @Test
+  void idleConnectionsDoNotFailTheLivenessProbe() throws IOException {
+    List<Socket> idleSockets = new ArrayList<>();
+    try {
+      while (idleSockets.size() < 300) {
+        idleSockets.add(new Socket(InetAddress.ofLiteral("127.0.0.1"), server.getPort()));
+      }
+      assertThat(getPath(server, "/healthz")).startsWith("HTTP/1.1 200");
+    } finally {
+      for (Socket socket : idleSockets) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
   void refusesOtherRequests() throws IOException {
     assertThat(getPath(server, "/../status.js")).startsWith("HTTP/1.1 404");
     assertThat(getPath(server, "/" + "x".repeat(4200))).startsWith("HTTP/1.1 400");

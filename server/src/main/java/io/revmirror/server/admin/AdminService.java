@@ -25,6 +25,7 @@ import io.revmirror.server.consensus.CoreLoop;
 import io.revmirror.server.consensus.FailureReplies;
 import io.revmirror.server.consensus.RaftDriver;
 import io.revmirror.server.state.BatchMark;
+import io.revmirror.server.storage.SyncProbe;
 import io.revmirror.server.validation.CommitException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +42,7 @@ public final class AdminService {
 
   private final RaftDriver driver;
   private final CoreLoop coreLoop;
+  private final SyncProbe syncProbe;
   private final StatusReporter statusReporter;
   private final MembershipOperations membership;
   private final ReplicaVerifier verifier;
@@ -54,6 +56,7 @@ public final class AdminService {
       Runnable restarter) {
     this.driver = driver;
     coreLoop = driver.getContext().coreLoop();
+    syncProbe = driver.getStorage().getSyncProbe();
     statusReporter = new StatusReporter(driver, mirrorSupplier);
     membership = new MembershipOperations(driver);
     recovery = new RecoveryService(driver, restarter);
@@ -70,6 +73,11 @@ public final class AdminService {
     CompletableFuture<NodeStatus> status = new CompletableFuture<>();
     coreLoop.execute(() -> reportStatus(/* diskProblem= */ "", status::complete));
     return status;
+  }
+
+  /** Returns the problem of a disk that has stalled or failed, or an empty string. */
+  public String pollDisk() {
+    return syncProbe.pollDisk();
   }
 
   public void setLatencySupplier(Supplier<CommitLatency> supplier) {
@@ -107,10 +115,8 @@ public final class AdminService {
   private void executeRequest(AdminRequest request, Consumer<Message> receiver) {
     switch (request) {
       case StatusRequest _ ->
-          driver
-              .getStorage()
-              .getSyncProbe()
-              .checkDisk(problem -> coreLoop.runGuarded(() -> reportStatus(problem, receiver)));
+          syncProbe.checkDisk(
+              problem -> coreLoop.runGuarded(() -> reportStatus(problem, receiver)));
       case VerifyRequest _ -> verifier.verifyReplica(receiver);
       case CheckpointRequest checkpoint -> {
         BatchMark mark = checkpoint.compactHistory() ? BatchMark.COMPACTION : BatchMark.CHECKPOINT;

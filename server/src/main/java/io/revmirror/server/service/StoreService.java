@@ -114,6 +114,11 @@ public final class StoreService {
     return admin.getStatus();
   }
 
+  /** See {@link AdminService#pollDisk}. */
+  public String pollDisk() {
+    return admin.pollDisk();
+  }
+
   /**
    * Records {@code identity} as seen. Returns the refusal if an administrator has revoked it, and
    * otherwise null.

@@ -13,7 +13,8 @@ import java.util.function.LongSupplier;
 
 /**
  * Checks that the log's thread can write and sync, which an idle node would learn only at the next
- * commit. Concurrent checks share one probe. Confined to the core loop.
+ * commit. Concurrent checks share one probe. Confined to the core loop, except for {@link
+ * #pollDisk}.
  */
 public final class SyncProbe {
   /** Half of a client's timeout for a status request. */
@@ -25,6 +26,11 @@ public final class SyncProbe {
    */
   private static final long MAX_VALIDITY_NANOS = SECONDS.toNanos(2);
 
+  /** Far above a busy disk's latency, because load would make all nodes unready at once. */
+  private static final int STALL_TIMEOUT_SECONDS = 5;
+
+  private static final long MIN_POLL_INTERVAL_NANOS = SECONDS.toNanos(1);
+
   private final LongSupplier nanoClock;
   private final DataDirectory directory;
   private final LogIndex logIndex;
@@ -33,6 +39,14 @@ public final class SyncProbe {
   private final ArrayDeque<Consumer<String>> receivers = new ArrayDeque<>();
   private boolean isRunning;
   private long expiryNanos;
+
+  // Guarded by this.
+  private boolean isPolling;
+  private long pollStartNanos;
+  private String pollProblem = "";
+
+  /** The log's last index at the previous poll. Confined to the writer thread. */
+  private long polledIndex = -1;
 
   SyncProbe(
       LongSupplier nanoClock,
@@ -46,6 +60,7 @@ public final class SyncProbe {
     this.writerThread = writerThread;
     this.coreLoop = coreLoop;
     expiryNanos = nanoClock.getAsLong();
+    pollStartNanos = expiryNanos - MIN_POLL_INTERVAL_NANOS;
   }
 
   /** Passes {@code receiver} the disk's problem, or an empty string if a sync has completed. */
@@ -59,12 +74,59 @@ public final class SyncProbe {
         SECONDS.toNanos(TIMEOUT_SECONDS),
         () -> {
           if (receivers.remove(receiver)) {
-            receiver.accept("its disk has completed no sync within " + TIMEOUT_SECONDS + " s");
+            receiver.accept(describeTimeout(TIMEOUT_SECONDS));
           }
         });
     if (!isRunning) {
       startProbe();
     }
+  }
+
+  /**
+   * Returns the problem that earlier polls have found, or an empty string, and starts another in
+   * the background. Thread-safe, and cheap at any rate of calls.
+   */
+  public synchronized String pollDisk() {
+    long elapsedNanos = nanoClock.getAsLong() - pollStartNanos;
+    if (isPolling && elapsedNanos >= SECONDS.toNanos(STALL_TIMEOUT_SECONDS)) {
+      return describeTimeout(STALL_TIMEOUT_SECONDS);
+    }
+    if (!isPolling && elapsedNanos >= MIN_POLL_INTERVAL_NANOS) {
+      isPolling = true;
+      pollStartNanos += elapsedNanos;
+      coreLoop.execute(this::startPoll);
+    }
+    return pollProblem;
+  }
+
+  private void startPoll() {
+    DiskTasks.handleResult(
+        DiskTasks.submitTask(
+            writerThread,
+            () -> {
+              long lastIndex = logIndex.getLastPosition().index();
+              if (lastIndex == polledIndex) {
+                directory.writeProbeFile();
+              }
+              polledIndex = lastIndex;
+              return "";
+            }),
+        coreLoop,
+        this::finishPoll,
+        error -> finishPoll(describeFailure(error)));
+  }
+
+  private synchronized void finishPoll(String problem) {
+    isPolling = false;
+    pollProblem = problem;
+  }
+
+  private static String describeTimeout(int timeoutSeconds) {
+    return "its disk has completed no sync within " + timeoutSeconds + " s";
+  }
+
+  private static String describeFailure(Throwable error) {
+    return "a test write to its disk failed: " + error;
   }
 
   private void startProbe() {
@@ -86,7 +148,7 @@ public final class SyncProbe {
           expiryNanos = endNanos + Math.min(endNanos - startNanos, MAX_VALIDITY_NANOS);
           finishProbe("");
         },
-        error -> finishProbe("a test write to its disk failed: " + error));
+        error -> finishProbe(describeFailure(error)));
   }
 
   private void finishProbe(String problem) {

@@ -50,6 +50,22 @@ class SyncProbeTest extends StorageTestBase {
     assertThat(checkDisk(node)).contains("no sync");
   }
 
+  @Test
+  void pollReportsAStallButNotASlowSync() throws IOException {
+    TestNode node = startNode(3);
+    SyncProbe probe = node.storage.getSyncProbe();
+    node.environment.setPoolPaused("log-writer", true);
+    assertThat(probe.pollDisk()).isEmpty();
+    scheduler.runForMillis(4000);
+    assertThat(probe.pollDisk()).isEmpty();
+    scheduler.runForMillis(1100);
+    assertThat(probe.pollDisk()).contains("no sync within 5 s");
+
+    node.environment.setPoolPaused("log-writer", false);
+    scheduler.runForMillis(1000);
+    assertThat(probe.pollDisk()).isEmpty();
+  }
+
   private String checkDisk(TestNode node) {
     List<String> problems = new ArrayList<>();
     node.storage.getSyncProbe().checkDisk(problems::add);
