@@ -51,9 +51,11 @@ clusterDomain: cluster.local
 
 # Further options of `revmirror server`, such as --max-history-bytes=4000000000.
 extraArgs: []
+# JVM options of the nodes, separated by spaces. Commands that run in a pod do not get them.
 javaOptions: ""
 
-# The pause between two pods of a rolling upgrade, in which DNS caches expire and the new one warms up.
+# How long a new pod stays unready after it has caught up, while DNS caches expire and it warms up.
+# It is the pause between two pods of a rollout or a drain.
 minReadySeconds: 30
 
 # Whether each pod needs a machine of its own. Disable it only for a trial.

@@ -1,20 +1,19 @@
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
-  name: {{ .Release.Name }}
-  namespace: {{ .Release.Namespace }}
+  name: {{ quote .Release.Name }}
+  namespace: {{ quote .Release.Namespace }}
   labels:
     {{- include "revmirror.labels" . | nindent 4 }}
   annotations:
     revmirror.io/voter-count: {{ int .Values.voterCount | quote }}
 spec:
-  serviceName: {{ .Release.Name }}
+  serviceName: {{ quote .Release.Name }}
   replicas: {{ int .Values.voterCount }}
   ordinals:
     start: 1
   # No pod becomes ready alone, and a cold start needs all of them.
   podManagementPolicy: Parallel
-  minReadySeconds: {{ int .Values.minReadySeconds }}
   selector:
     matchLabels:
       {{- include "revmirror.nodeLabels" . | nindent 6 }}
@@ -25,6 +24,8 @@ spec:
       annotations: {{ toJson .Values.podAnnotations }}
     spec:
       {{- include "revmirror.podFields" . | nindent 6 }}
+      # The preStop hook waits for about 120 s, and the node stops within 20 s.
+      terminationGracePeriodSeconds: 180
       {{- with .Values.priorityClassName }}
       priorityClassName: {{ quote . }}
       {{- end }}
@@ -47,8 +48,6 @@ spec:
       containers:
         - name: revmirror
           {{- include "revmirror.containerFields" . | nindent 10 }}
-            - name: REVMIRROR_JAVA_OPTIONS
-              value: {{ quote .Values.javaOptions }}
             - name: MEMBERS
               value: {{ include "revmirror.members" . | quote }}
             - name: NODE_ID
@@ -60,6 +59,10 @@ spec:
                 fieldRef:
                   fieldPath: status.podIP
           args:
+            {{- /* A variable would also apply to the commands that `kubectl exec` runs. */}}
+            {{- range regexFindAll "\\S+" .Values.javaOptions -1 }}
+            - {{ printf "-J%s" . | quote }}
+            {{- end }}
             - server
             - --node-id=$(NODE_ID)
             - --members=$(MEMBERS)
@@ -76,19 +79,36 @@ spec:
             - { name: store, containerPort: {{ int .Values.port }} }
             - { name: etcd, containerPort: {{ add .Values.port 10 }} }
             - { name: https, containerPort: {{ add .Values.port 20 }} }
+          {{- if gt (int .Values.voterCount) 1 }}
+          # A rollback or a `rollout restart` deletes the last pod even while another one is down.
+          # Without a leader there is no majority to keep, so the pod stops at once.
+          lifecycle:
+            preStop:
+              exec:
+                command:
+                  - bash
+                  - -c
+                  - |
+                    until revmirror safe-to-stop "$NODE_ID" --timeout=5; do
+                      ((SECONDS < 120)) && [[ $(revmirror status --json) == *'"leader_id":'[1-9]* ]] || break
+                    done
+          {{- end }}
           # /healthz also succeeds while the node loads its data or waits for the others.
           startupProbe:
             httpGet: { scheme: HTTPS, port: https, path: /healthz }
             periodSeconds: 2
             timeoutSeconds: 5
             failureThreshold: 60
+            terminationGracePeriodSeconds: 30
           livenessProbe:
             httpGet: { scheme: HTTPS, port: https, path: /healthz }
             periodSeconds: 10
             timeoutSeconds: 10
             failureThreshold: 6
+            terminationGracePeriodSeconds: 30
+          # Disruption budgets, and parallel StatefulSets before Kubernetes 1.34, ignore the field minReadySeconds.
           readinessProbe:
-            httpGet: { scheme: HTTPS, port: https, path: /readyz }
+            httpGet: { scheme: HTTPS, port: https, path: "/readyz?min-ready-seconds={{ int .Values.minReadySeconds }}" }
             periodSeconds: 2
             timeoutSeconds: 2
             failureThreshold: 2
