@@ -26,22 +26,27 @@ The marker puts it in both, without a change to the protocol, to schemas or to w
 ## Rule
 
 - A put adds each omitted member that contains a scalar. Nulls and empty collections give no index entry, and a schema may refuse them, so they stay omitted.
+- A member is marked if the value decodes to the same without it, or if the class requires it. `MarkerCandidates` tests that by decoding.
+- A merge keeps the marker of each unchanged member, and the leader [restores those that an older client drops](bug-implied-markers.md).
 - A missing, a null and a marked member are equal. Otherwise values compare as before, so `false` still differs from a missing member.
 - A typed table completes and marks the argument too. It therefore matches unmarked elements in either form, and in the mixed forms that merges left.
 - Without a class and without markers, a removal that finds only an element with further `false`, 0 or empty members is refused.
 - An increment, patch or set update removes the markers on its path.
 
 The first version marked every omitted member. An existing test showed the mistake: `NON_DEFAULT` on a field omits `false` even if the field starts as true, and
-the marked element then equaled `{}`, the opposite value. A member is now marked only if its omission decodes to the same value or to null.
+the marked element then equaled `{}`, the opposite value. The second version also marked a member whose omission decodes to null, which [equated a boxed 0 with null](bug-implied-markers.md).
 
 Only the leader evaluates updates, and the log holds their results, so nodes of different versions cannot diverge. A leader of 0.6.0 compares by its own rule,
 but this library connects only to newer nodes.
 
 ## What remains
 
-- An untyped removal of `{"user":"bob"}` misses an unmarked `{"user":"bob","active":true}` without an error, and an untyped addition duplicates any unmarked complete element. The documented repair marks them.
+- An untyped removal of `{"user":"bob"}` misses an unmarked `{"user":"bob","active":true}` without an error, and an untyped addition duplicates any unmarked complete element. Such elements come from 0.6.0, or from a copy through a tree. The documented repair marks them.
 - A textual edit that changes a marked value and keeps the spaces leaves an element that equals the one without that member.
-- Under `NON_EMPTY`, an element with `[]` equals the one with null, because the mapper writes both alike.
+- A change of an object's type id through a tree or an older client keeps its markers, although the new subtype may have other defaults.
+- A typed addition does not complete a subtype that is selected only by class name or by default typing.
+
+`ImpliedMembersTest` has an expected failure for each.
 
 ## Cost
 

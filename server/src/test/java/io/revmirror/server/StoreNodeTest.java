@@ -16,7 +16,9 @@ import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.admin.NodeRole;
+import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.commit.Write;
 import io.revmirror.protocol.read.GetReply;
@@ -82,6 +84,28 @@ class StoreNodeTest {
                   .value())
           .containsExactly(1);
     }
+  }
+
+  @Test
+  void onlyThePutOfAnOlderClientKeepsTheMarkersOfImpliedMembers() throws IOException {
+    byte[] marked = Keys.fromString("{\"members\":[{\"active\"  :true}]}");
+    byte[] unmarked = Keys.fromString("{\"members\":[{\"active\":true}]}");
+    Hello olderHello = Hello.forClient(null, "older").withWireVersion(WireVersion.V0_6_0);
+    StoreNode.format(CONFIG, disk, UUID.randomUUID());
+    try (StoreNode node = startLeader();
+        RawClient client = new RawClient(node.getEndpoint());
+        RawClient olderClient = new RawClient(node.getEndpoint(), null, olderHello)) {
+      client.putRow("group", marked);
+      long revision = olderClient.putRow("group", unmarked);
+      assertThat(readValue(client, revision, "group")).isEqualTo(marked);
+      assertThat(readValue(client, client.putRow("group", unmarked), "group")).isEqualTo(unmarked);
+    }
+  }
+
+  private static byte[] readValue(RawClient client, long revision, String key) {
+    return ((GetReply) client.sendRequest(new GetRequest(revision, Keys.fromString(key))))
+        .row()
+        .value();
   }
 
   @Test

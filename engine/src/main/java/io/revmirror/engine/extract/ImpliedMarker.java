@@ -3,8 +3,8 @@ package io.revmirror.engine.extract;
 /**
  * Marks a member as <em>implied</em>: its writer's class omits this value, and stores it only for
  * indexes. The marker is exactly two spaces before the colon and none after it, so every JSON
- * parser reads the same data with and without it. Only {@link JsonEquality} interprets it. See
- * journal/implied-members.md.
+ * parser reads the same data with and without it. Only set updates and value guards interpret it.
+ * See journal/implied-members.md.
  */
 public final class ImpliedMarker {
   /** The text between the name of an implied member and its colon. */

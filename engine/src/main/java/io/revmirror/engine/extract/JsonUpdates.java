@@ -86,10 +86,28 @@ public final class JsonUpdates {
         "compare",
         pointer,
         key,
-        () ->
-            JsonEquality.isEqual(
-                findMember(parseValue(value), JsonIncrement.compilePointer(pointer)),
-                parseValue(expected)));
+        () -> {
+          JsonTree root = parseValue(value);
+          JsonPointer path = JsonIncrement.compilePointer(pointer);
+          JsonTree operand = parseValue(expected);
+          JsonTree member = findMember(root, path);
+          return JsonEquality.isEqual(member, operand)
+              || (operand.equals(NULL) && isImplied(root, path));
+        });
+  }
+
+  /** Returns whether the non-null member at {@code path} or one of its parents is implied. */
+  private static boolean isImplied(JsonTree root, JsonPointer path) {
+    if (path.matches()) {
+      return false;
+    }
+    if (root instanceof JsonArray(List<JsonTree> elements)) {
+      return isImplied(elements.get(requireIndex(elements, path)), path.tail());
+    }
+    JsonObject object = requireObject(root, path);
+    String name = path.getMatchingProperty();
+    return !object.requiredNames().contains(name)
+        || isImplied(getMember(object, name), path.tail());
   }
 
   private static void checkUnambiguous(List<JsonTree> elements, JsonTree removed) {

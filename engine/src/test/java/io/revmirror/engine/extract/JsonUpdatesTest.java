@@ -129,6 +129,17 @@ class JsonUpdatesTest {
   }
 
   @Test
+  void impliedMemberEqualsItsValueAndNull() {
+    byte[] value = toJson("{'a':[{'n'  :0,'m':0}],'b'  :{'n':1}}");
+    assertThat(JsonUpdates.hasMember(KEY, value, "/a/0/n", toJson("null"))).isTrue();
+    assertThat(JsonUpdates.hasMember(KEY, value, "/a/0/n", toJson("0"))).isTrue();
+    assertThat(JsonUpdates.hasMember(KEY, value, "/b/n", toJson("null"))).isTrue();
+    assertThat(JsonUpdates.hasMember(KEY, value, "/a/0/n", toJson("1"))).isFalse();
+    assertThat(JsonUpdates.hasMember(KEY, value, "/a/0/m", toJson("null"))).isFalse();
+    assertThat(JsonUpdates.hasMember(KEY, value, "/a/0", toJson("null"))).isFalse();
+  }
+
+  @Test
   void resultStaysWithinTheNestingLimit() {
     String deepest = "/a".repeat(Limits.MAX_JSON_DEPTH - 1);
     byte[] value = JsonUpdates.addToSet(KEY, null, deepest, toJson("1"));

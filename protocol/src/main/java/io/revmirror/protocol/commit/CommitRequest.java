@@ -106,7 +106,7 @@ public record CommitRequest(
     List<byte[]> readKeys = reader.readList(ByteReader::readBytes);
     List<ReadRange> readRanges = reader.readList(ReadRange::readFrom);
     List<Guard> guards = reader.readList(Guard::readFrom);
-    List<Write> writes = reader.readList(Write::readFrom);
+    List<Write> writes = reader.readList(input -> Write.readFrom(input, version));
     long grantToken = reader.readVarLong();
     boolean allowsDelayedReply = reader.readBoolean();
     RetryTiming timing = RetryTiming.readFrom(reader);

@@ -9,14 +9,16 @@ import io.revmirror.engine.extract.JsonUpdates;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.PrefixEntry;
+import io.revmirror.protocol.WireVersion;
 import org.jspecify.annotations.Nullable;
 
 /** One operation of a commit. */
 public sealed interface Write {
-  static Write readFrom(ByteReader reader) {
+  static Write readFrom(ByteReader reader, WireVersion version) {
     int tag = reader.readByte();
     return switch (tag) {
-      case Put.TAG -> new Put(reader.readBytes(), reader.readBytes());
+      case Put.TAG ->
+          new Put(reader.readBytes(), reader.readBytes(), !version.isAtLeast(WireVersion.V0_7_0));
       case Delete.TAG -> new Delete(reader.readBytes());
       case Increment.TAG ->
           new Increment(reader.readBytes(), reader.readString(), reader.readLong());
@@ -36,9 +38,18 @@ public sealed interface Write {
 
   void writeTo(ByteWriter writer);
 
-  /** Creates or replaces a row. */
-  record Put(byte[] key, byte[] value) implements Write {
+  /**
+   * Creates or replaces a row.
+   *
+   * @param mayDropMarkers whether its sender is older than the markers of implied members. It is
+   *     not encoded.
+   */
+  record Put(byte[] key, byte[] value, boolean mayDropMarkers) implements Write {
     private static final int TAG = 0;
+
+    public Put(byte[] key, byte[] value) {
+      this(key, value, false);
+    }
 
     @Override
     public void writeTo(ByteWriter writer) {

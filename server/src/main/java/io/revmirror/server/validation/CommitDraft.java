@@ -6,6 +6,7 @@ import io.revmirror.engine.RowReader;
 import io.revmirror.engine.RowVisitor;
 import io.revmirror.engine.batch.EtcdDeletion;
 import io.revmirror.engine.extract.InvalidValueException;
+import io.revmirror.engine.extract.MarkerTransfer;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
@@ -111,6 +112,20 @@ public final class CommitDraft implements RowReader {
   public void putRow(byte[] key, byte[] value) {
     checkKey(key);
     putRow(key, value, getRow(key));
+  }
+
+  void putRow(Write.Put put) {
+    checkKey(put.key());
+    StoredRow current = getRow(put.key());
+    byte[] value = put.value();
+    if (put.mayDropMarkers() && current != null) {
+      meter.chargeCopy(current.value().length);
+      if (MarkerTransfer.mayLackMarkers(current.value(), value)) {
+        meter.chargeJsonTree(2L * (current.value().length + value.length));
+        value = MarkerTransfer.restoreMarkers(current.value(), value);
+      }
+    }
+    putRow(put.key(), value, current);
   }
 
   private void putRow(byte[] key, byte[] value, @Nullable StoredRow current) {

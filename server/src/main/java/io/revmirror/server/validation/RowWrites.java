@@ -22,7 +22,7 @@ final class RowWrites {
         view.prefetchRows(listKeys(writes.subList(index, endIndex)));
       }
       switch (writes.get(index)) {
-        case Write.Put put -> draft.putRow(put.key(), put.value());
+        case Write.Put put -> draft.putRow(put);
         case Write.Delete delete -> draft.deleteRow(delete.key());
         case Write.DeleteAbsentKeys deletion -> draft.deleteAbsentKeys(deletion.range());
         case Write.Update update -> draft.updateRow(update);

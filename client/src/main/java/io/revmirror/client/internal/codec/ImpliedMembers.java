@@ -5,14 +5,17 @@ import io.revmirror.client.internal.codec.JsonTree.ArrayTree;
 import io.revmirror.client.internal.codec.JsonTree.ObjectTree;
 import io.revmirror.client.internal.codec.JsonTree.Scalar;
 import java.io.IOException;
+import java.lang.reflect.Type;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Completes one JSON value with the members that the mapper omits, and gives them the {@code
@@ -25,29 +28,38 @@ final class ImpliedMembers {
    *
    * @param configured as the application's mapper writes it
    * @param complete with the omitted members
-   * @param reread what {@code configured} decodes to, with the omitted members
    */
-  private record Encodings(JsonTree configured, JsonTree complete, JsonTree reread) {
-    Encodings getPart(UnaryOperator<JsonTree> selector) {
-      return new Encodings(
-          selector.apply(configured), selector.apply(complete), selector.apply(reread));
+  private record Encodings(JsonTree configured, JsonTree complete) {
+    Encodings getMember(String name) {
+      return new Encodings(configured.getMember(name), complete.getMember(name));
+    }
+
+    Encodings getElement(int index) {
+      return new Encodings(configured.getElement(index), complete.getElement(index));
     }
 
     boolean isOmitted() {
       return configured.equals(Scalar.ABSENT) && !complete.isNullOrAbsent();
     }
-
-    /** An omitted {@code false} is not implied if a missing member decodes to {@code true}. */
-    boolean isImplied() {
-      return isOmitted() && (reread.isNullOrAbsent() || reread.equals(complete));
-    }
   }
+
+  private static final List<JsonTree> DEFAULT_VALUES =
+      List.of(
+          new Scalar("0", false),
+          new Scalar("", true),
+          new Scalar("false", false),
+          new ArrayTree(List.of()),
+          new ObjectTree(Map.of()));
 
   private final JsonBinding<?> binding;
   private final ClassCatalog catalog;
+  private final MarkerCandidates candidates = new MarkerCandidates();
 
-  /** Whether to add members without an indexable value too, which only a comparison needs. */
+  /** An operand also gets the members that the mapper writes, because the caller may omit any. */
   private final boolean isOperand;
+
+  /** The null members that were added to an operand, and that the mapper omits. */
+  private final Set<MemberName> addedNulls = new HashSet<>();
 
   private boolean isAligned = true;
 
@@ -62,43 +74,98 @@ final class ImpliedMembers {
   }
 
   /**
-   * Returns {@code operand} with the members of {@code inclusion}. Both it and the mapper's
-   * encoding of {@code value} must decode to {@code value}.
+   * Returns {@code operand} with the members of {@code inclusion}, or unchanged if it would then
+   * decode to another value of {@code type}.
    */
   static JsonTree completeOperand(
       JsonTree operand,
-      Object value,
+      Type type,
       Inclusion inclusion,
       JsonBinding<?> binding,
       ClassCatalog catalog)
       throws IOException {
+    Object value = binding.readValue(JsonText.writeTree(operand), type);
+    if (value == null) {
+      return operand;
+    }
     ImpliedMembers members = new ImpliedMembers(binding, catalog, /* isOperand= */ true);
-    JsonTree configured = JsonText.parseTree(binding.writeValue(value, Inclusion.CONFIGURED));
-    JsonTree complete = members.encodeTree(value, inclusion);
-    return members.completeValue(operand, new Encodings(configured, complete, complete));
+    Encodings encodings = members.encodeValue(value, inclusion);
+    if (binding.hasRootName()) {
+      encodings = encodings.getMember(encodings.complete().members().keySet().iterator().next());
+    }
+    JsonTree completed = members.completeValue(operand, encodings, /* isRepeated= */ false);
+    MarkerCandidates.ValueCheck check =
+        tree -> members.isSameValue(value, binding.readValue(JsonText.writeTree(tree), type));
+    return check.isSameValue(completed)
+        ? members.removeAmbiguousNulls(
+            completed, members.candidates.markMembers(completed, check), value, type)
+        : operand;
+  }
+
+  /**
+   * Returns {@code marked} without each added null for which the mapper would also omit another
+   * value, such as a boxed 0. The leader then refuses a removal that could mean either.
+   */
+  private JsonTree removeAmbiguousNulls(
+      JsonTree completed, JsonTree marked, Object value, Type type) throws IOException {
+    JsonTree result = marked;
+    for (MemberName member : addedNulls) {
+      byte[] configured = binding.writeValue(value, Inclusion.CONFIGURED);
+      for (JsonTree other : DEFAULT_VALUES) {
+        try {
+          Object decoded =
+              binding.readValue(JsonText.writeTree(replaceNulls(completed, member, other)), type);
+          if (decoded != null
+              && Arrays.equals(configured, binding.writeValue(decoded, Inclusion.CONFIGURED))
+              && !isSameValue(value, decoded)) {
+            result = replaceNulls(result, member, Scalar.ABSENT);
+            break;
+          }
+        } catch (IOException _) {
+          // The member has another type.
+        }
+      }
+    }
+    return result;
+  }
+
+  private static JsonTree replaceNulls(JsonTree tree, MemberName member, JsonTree replacement) {
+    return tree.mapObjects(
+        object -> {
+          if (object.sourceClass() != member.owner()
+              || !object.getMember(member.name()).equals(Scalar.NULL)) {
+            return object;
+          }
+          Map<String, JsonTree> members = new LinkedHashMap<>(object.members());
+          members.put(member.name(), replacement);
+          members.remove(member.name(), Scalar.ABSENT);
+          return object.withMembers(members);
+        });
   }
 
   /** Returns whether the mapper omits a member of {@code value} that is not null. */
-  boolean hasOmittedMember(Object value, byte[] configured) throws IOException {
-    return !Arrays.equals(configured, binding.writeValue(value, Inclusion.ALWAYS))
-        && !Arrays.equals(configured, binding.writeValue(value, Inclusion.NON_NULL));
+  boolean hasOmittedMember(Object value, byte[] configured) {
+    try {
+      return !Arrays.equals(configured, binding.writeValue(value, Inclusion.ALWAYS))
+          && !Arrays.equals(configured, binding.writeValue(value, Inclusion.NON_NULL));
+    } catch (IOException _) {
+      return true; // The mapper omits a member that it cannot encode.
+    }
   }
 
   /**
    * Returns {@code row} with the omitted members of {@code value}. Its arrays must have the order
-   * of those of {@code value}. No set contains the row itself, so its own members get no marker.
+   * of those of {@code value}.
    */
   byte[] completeRow(byte[] row, Object value) throws IOException {
-    byte[] configured = binding.writeValue(value, Inclusion.CONFIGURED);
     JsonTree completed =
         completeValue(
             JsonText.parseTree(row),
-            new Encodings(
-                JsonText.parseTree(configured),
-                encodeTree(value, Inclusion.NON_NULL),
-                rereadTree(configured)));
+            encodeValue(value, Inclusion.NON_NULL),
+            /* isRepeated= */ false);
     return JsonText.writeTree(
-        completed instanceof ObjectTree ? new ObjectTree(completed.members()) : completed);
+        candidates.markMembers(
+            completed, tree -> isSameValue(value, binding.readValue(JsonText.writeTree(tree)))));
   }
 
   /** Returns false if {@link #completeRow} may have missed an object, as beside a skipped one. */
@@ -106,73 +173,107 @@ final class ImpliedMembers {
     return isAligned;
   }
 
-  /** The tree has the classes of its objects, and each set in its iteration order. */
-  private JsonTree encodeTree(Object value, Inclusion inclusion) throws IOException {
-    Map<String, Object> sources = new HashMap<>();
-    byte[] json = binding.writeValue(value, inclusion, sources::put);
-    sources.values().removeIf(Set.class::isInstance);
-    return JsonText.parseTree(json, sources);
+  private boolean isSameValue(Object value, @Nullable Object decoded) throws IOException {
+    return decoded != null
+        && ValueComparison.findDifference(value, decoded, binding, catalog) == null;
   }
 
-  private JsonTree rereadTree(byte[] configured) {
-    try {
-      Object value = binding.readValue(configured);
-      return value == null
-          ? Scalar.ABSENT
-          : JsonText.parseTree(binding.writeValue(value, Inclusion.NON_NULL));
-    } catch (IOException _) {
-      return Scalar.ABSENT; // The class requires an omitted member, so no other value lacks it.
+  /** The complete tree has the classes of its objects, and each set in its iteration order. */
+  private Encodings encodeValue(Object value, Inclusion inclusion) throws IOException {
+    JsonTree configured = JsonText.parseTree(binding.writeValue(value, Inclusion.CONFIGURED));
+    Set<MemberName> skippedMembers = new HashSet<>();
+    while (true) {
+      Map<String, Object> sources = new HashMap<>();
+      try {
+        byte[] json = binding.writeValue(value, inclusion, skippedMembers, sources::put);
+        sources.values().removeIf(Set.class::isInstance);
+        return new Encodings(configured, JsonText.parseTree(json, sources));
+      } catch (MemberEncodingException e) {
+        // No row can hold this value, such as Instant.MAX, so it stays omitted.
+        if (!skippedMembers.add(e.getMember())) {
+          throw e;
+        }
+      }
     }
   }
 
-  private JsonTree completeValue(JsonTree target, Encodings encodings) {
+  /** {@code isRepeated} tells whether {@code target} is inside an array or a map. */
+  private JsonTree completeValue(JsonTree target, Encodings encodings, boolean isRepeated) {
     JsonTree complete = encodings.complete();
-    if (target instanceof ObjectTree object && complete instanceof ObjectTree) {
-      return completeObject(object, encodings);
+    if (target instanceof ObjectTree object && complete instanceof ObjectTree source) {
+      return completeObject(object, source, encodings, isRepeated || source.isMap());
     }
     if (!(target instanceof ArrayTree) || !(complete instanceof ArrayTree)) {
       return target;
     }
-    if (target.elements().size() != complete.elements().size()) {
+    if (!isOperand && target.elements().size() != complete.elements().size()) {
       isAligned &= encodings.configured().equals(complete);
       return target;
     }
-    return new ArrayTree(
-        IntStream.range(0, target.elements().size())
-            .mapToObj(
-                index ->
-                    completeValue(
-                        target.getElement(index),
-                        encodings.getPart(tree -> tree.getElement(index))))
-            .toList());
+    List<JsonTree> elements = new ArrayList<>();
+    for (JsonTree element : target.elements()) {
+      int index = isOperand ? findElement(element, elements.size(), encodings) : elements.size();
+      elements.add(completeValue(element, encodings.getElement(index), /* isRepeated= */ true));
+    }
+    return new ArrayTree(elements);
   }
 
-  private JsonTree completeObject(ObjectTree target, Encodings encodings) {
+  /** A class may sort or deduplicate an operand's array, which moves the element at index. */
+  private static int findElement(JsonTree element, int index, Encodings array) {
+    if (!(element instanceof ObjectTree) || isFormOf(element, array.getElement(index))) {
+      return index;
+    }
+    return IntStream.range(0, array.complete().elements().size())
+        .filter(other -> isFormOf(element, array.getElement(other)))
+        .findFirst()
+        .orElse(index);
+  }
+
+  /** Returns whether {@code target} lacks only default values, and has the same other scalars. */
+  private static boolean isFormOf(JsonTree target, Encodings encodings) {
     JsonTree complete = encodings.complete();
+    if (target.isNullOrAbsent()) {
+      return encodings.isOmitted() || complete.isDefaultValue();
+    }
+    return complete instanceof Scalar
+        ? complete.equals(target)
+        : complete.members().keySet().stream()
+            .allMatch(name -> isFormOf(target.getMember(name), encodings.getMember(name)));
+  }
+
+  private JsonTree completeObject(
+      ObjectTree target, ObjectTree complete, Encodings encodings, boolean isRepeated) {
     Map<String, String> storedNames = findStoredNames(target, complete);
     Map<String, JsonTree> members = new LinkedHashMap<>(target.members());
-    Set<String> impliedNames = new HashSet<>(target.impliedNames());
     for (String name : complete.members().keySet()) {
-      Encodings member = encodings.getPart(tree -> tree.getMember(name));
+      Encodings member = encodings.getMember(name);
       JsonTree value = member.complete();
       String storedName = storedNames.getOrDefault(name, name);
       JsonTree stored = members.get(storedName);
       if (stored != null) {
-        members.put(storedName, completeValue(stored, member));
-      } else if (isOperand
-          ? member.isOmitted() || value.isNullOrAbsent()
-          : member.isOmitted() && containsScalar(value)) {
+        members.put(storedName, completeValue(stored, member, isRepeated));
+      } else if (isOperand || (member.isOmitted() && containsScalar(value))) {
         members.put(name, value);
-      }
-      if (member.isOmitted() && members.containsKey(storedName)) {
-        boolean hasValue = value.equals(members.get(storedName));
-        isAligned &= hasValue;
-        if (hasValue && member.isImplied()) {
-          impliedNames.add(storedName);
+        if (value.equals(Scalar.NULL) && member.configured().equals(Scalar.ABSENT)) {
+          addedNulls.add(new MemberName(complete.sourceClass(), name));
         }
+      } else {
+        continue;
+      }
+      JsonTree completed = members.getOrDefault(storedName, value);
+      boolean hasValue = value.equals(completed);
+      isAligned &= hasValue || !member.isOmitted();
+      // Each candidate may cost one decoding, so an operand's collections give only likely ones.
+      boolean isOmitted = member.isOmitted() && encodings.configured() instanceof ObjectTree;
+      boolean isCandidate =
+          (hasValue && isOmitted)
+              || (isOperand && (stored == null || !isRepeated || completed.isDefaultValue()));
+      if (isCandidate && !complete.isMap() && !completed.isNullOrAbsent()) {
+        candidates.addMember(complete.sourceClass(), storedName, completed, isOmitted);
       }
     }
-    return new ObjectTree(orderMembers(members, target, complete), Object.class, impliedNames);
+    return new ObjectTree(
+        orderMembers(members, target, complete), complete.sourceClass(), target.impliedNames());
   }
 
   /** Returns the aliases under which {@code target} has members, by the class's names for them. */

@@ -4,6 +4,7 @@ import io.revmirror.client.internal.codec.decoder.MapperInspector;
 import java.io.IOException;
 import java.lang.reflect.Member;
 import java.lang.reflect.Type;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,7 @@ public interface JsonBinding<T> {
   /** Decodes exactly one JSON document, ignoring the members that the class does not know. */
   @Nullable T readValue(byte[] json) throws IOException;
 
-  /** Like {@link #readValue(byte[])}, for a part of a value. */
+  /** Like {@link #readValue(byte[])}, for a part of a value, which has no root name. */
   @Nullable Object readValue(byte[] json, Type type) throws IOException;
 
   byte[] writeValue(Object value, Inclusion inclusion) throws IOException;
@@ -33,10 +34,22 @@ public interface JsonBinding<T> {
   /**
    * Like {@link #writeValue(Object, Inclusion)}, and passes {@code sourceListener} the JSON Pointer
    * of each object and array with the Java value that it represents.
+   *
+   * @param skippedMembers the members that a wider inclusion than the configured one leaves out
+   * @throws MemberEncodingException if the value of a bean's member cannot be encoded
    */
   byte[] writeValue(
-      Object value, Inclusion inclusion, BiConsumer<String, @Nullable Object> sourceListener)
+      Object value,
+      Inclusion inclusion,
+      Set<MemberName> skippedMembers,
+      BiConsumer<String, @Nullable Object> sourceListener)
       throws IOException;
+
+  /** Returns whether the {@code JsonValue} of {@code type} has its own serializer or format. */
+  boolean hasCustomJsonValue(Type type);
+
+  /** Returns whether {@link #writeValue} wraps each value in an object with one member. */
+  boolean hasRootName();
 
   /**
    * Encodes {@code value} with the annotations of property {@code name} of {@code owner}, if any.

@@ -109,7 +109,13 @@ final class JsonMerge {
         merged.put(name, mergedValue);
       }
     }
-    return new ObjectTree(updated.isOrderedMap() ? orderKeys(merged, updated) : merged);
+    Map<String, JsonTree> ordered = updated.isOrderedMap() ? orderKeys(merged, updated) : merged;
+    // Another class may have other default values.
+    return part.stored instanceof ObjectTree stored
+            && part.known instanceof ObjectTree known
+            && known.sourceClass() == ((ObjectTree) updated).sourceClass()
+        ? stored.withMembers(ordered)
+        : new ObjectTree(ordered);
   }
 
   /** Orders the keys that {@code updated} has. Any other key follows its stored predecessor. */

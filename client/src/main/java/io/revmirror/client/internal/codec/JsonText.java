@@ -4,7 +4,6 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.StreamReadFeature;
 import io.revmirror.client.internal.codec.JsonTree.ArrayTree;
 import io.revmirror.client.internal.codec.JsonTree.ObjectTree;
 import io.revmirror.client.internal.codec.JsonTree.Scalar;
@@ -22,8 +21,7 @@ import java.util.Set;
 
 /** Parses and writes {@link JsonTree}s with the library's own parser, not the application's. */
 final class JsonText {
-  private static final JsonFactory FACTORY =
-      JsonFactory.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
+  private static final JsonFactory FACTORY = new JsonFactory();
 
   private JsonText() {}
 
@@ -70,7 +68,12 @@ final class JsonText {
         if (ImpliedMarker.isMarked(json, (int) parser.currentTokenLocation().getByteOffset())) {
           impliedNames.add(name);
         }
-        members.put(name, readValue(parser, json, sources));
+        JsonTree member = readValue(parser, json, sources);
+        // A mapper writes a type id twice if the class also has a getter of that name.
+        JsonTree duplicate = members.put(name, member);
+        if (duplicate != null && !duplicate.equals(member)) {
+          throw new IOException("Duplicate field '%s' with different values".formatted(name));
+        }
       }
       return new ObjectTree(
           members, source == null ? Object.class : source.getClass(), impliedNames);

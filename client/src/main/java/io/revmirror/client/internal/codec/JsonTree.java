@@ -1,10 +1,13 @@
 package io.revmirror.client.internal.codec;
 
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
 
 /** A JSON value that keeps the order of members and the exact text of numbers. */
 sealed interface JsonTree {
@@ -78,6 +81,19 @@ sealed interface JsonTree {
     return true;
   }
 
+  /** Applies {@code mapper} to each object before its members. */
+  default JsonTree mapObjects(UnaryOperator<ObjectTree> mapper) {
+    if (this instanceof ObjectTree object) {
+      ObjectTree mapped = mapper.apply(object);
+      Map<String, JsonTree> members = new LinkedHashMap<>(mapped.members());
+      members.replaceAll((_, member) -> member.mapObjects(mapper));
+      return new ObjectTree(members, mapped.sourceClass(), mapped.impliedNames());
+    }
+    return this instanceof ArrayTree
+        ? new ArrayTree(elements().stream().map(element -> element.mapObjects(mapper)).toList())
+        : this;
+  }
+
   private List<String> listSharedKeys(JsonTree other) {
     return members().keySet().stream().filter(other.members()::containsKey).toList();
   }
@@ -115,6 +131,13 @@ sealed interface JsonTree {
 
     ObjectTree(Map<String, JsonTree> members) {
       this(members, Object.class, Set.of());
+    }
+
+    /** Returns {@code edited} as an object in which each unchanged member keeps its marker. */
+    ObjectTree withMembers(Map<String, JsonTree> edited) {
+      Set<String> names = new HashSet<>(impliedNames);
+      names.removeIf(name -> !getMember(name).equals(edited.get(name)));
+      return new ObjectTree(edited, sourceClass, names);
     }
 
     boolean isMap() {

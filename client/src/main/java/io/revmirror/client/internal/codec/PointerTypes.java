@@ -6,6 +6,7 @@ import io.revmirror.client.internal.codec.decoder.TypeDescription.MapType;
 import io.revmirror.client.internal.codec.decoder.TypeDescription.Member;
 import io.revmirror.client.internal.codec.decoder.TypeDescription.ScalarType;
 import io.revmirror.client.internal.codec.decoder.TypeDescription.WrapperType;
+import java.lang.reflect.Modifier;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -26,19 +27,26 @@ final class PointerTypes {
 
   private record Visit(String typeName, @Nullable Declaration declaration, List<String> path) {}
 
+  private final JsonBinding<?> binding;
   private final ClassCatalog catalog;
   private final List<Target> targets = new ArrayList<>();
   private final List<Step> steps = new ArrayList<>();
   private final Set<Visit> visits = new HashSet<>();
   private @Nullable Class<?> openClass;
 
-  private PointerTypes(ClassCatalog catalog) {
+  private PointerTypes(JsonBinding<?> binding, ClassCatalog catalog) {
+    this.binding = binding;
     this.catalog = catalog;
   }
 
-  static PointerTypes resolvePointer(Class<?> rootClass, String pointer, ClassCatalog catalog) {
-    PointerTypes search = new PointerTypes(catalog);
-    search.visitType(rootClass, null, IndexedPaths.splitPointer(pointer));
+  static PointerTypes resolvePointer(
+      Class<?> rootClass, String pointer, JsonBinding<?> binding, ClassCatalog catalog) {
+    PointerTypes search = new PointerTypes(binding, catalog);
+    List<String> path = IndexedPaths.splitPointer(pointer);
+    int startIndex = binding.hasRootName() ? 1 : 0;
+    if (path.size() >= startIndex) {
+      search.visitType(rootClass, null, path.subList(startIndex, path.size()));
+    }
     return search;
   }
 
@@ -96,7 +104,13 @@ final class PointerTypes {
     }
     Set<Class<?>> subtypes = catalog.listSubtypes(bean, parent);
     boolean hasMember = visitMembers(bean, UnaryOperator.identity(), memberPath, new HashSet<>());
-    if (!hasMember && typeInfo != null && subtypes.isEmpty()) {
+    // Default typing or a custom deserializer selects a subclass of an abstract class.
+    boolean isPolymorphic =
+        typeInfo != null
+            || (ClassCatalog.isApplicationClass(bean.rawClass())
+                && !binding.getVersion().containsClass(bean.rawClass())
+                && Modifier.isAbstract(bean.rawClass().getModifiers()));
+    if (!hasMember && isPolymorphic && subtypes.isEmpty()) {
       openClass = bean.rawClass();
     }
     for (Class<?> subtype : subtypes) {

@@ -18,7 +18,9 @@ import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.util.ArrayList;
+import java.util.Calendar;
 import java.util.Date;
+import java.util.GregorianCalendar;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -130,6 +132,7 @@ public final class QueryValues {
     }
     Set<JsonTree> encodings = new HashSet<>();
     for (Leaf leaf : pointer.leaves()) {
+      checkWrappers(leaf.declaration().member().type(), new HashSet<>());
       Object memberValue =
           value instanceof Instant instant ? convertTime(instant, leaf.valueClass()) : value;
       if (leaf.valueClass().isInstance(memberValue)) {
@@ -140,15 +143,46 @@ public final class QueryValues {
                     declaration.owner(), declaration.member().name(), memberValue)));
       }
     }
-    return encodings.isEmpty()
-        ? Set.of(JsonText.parseTree(binding.writeValue(value, Inclusion.CONFIGURED)))
-        : encodings;
+    if (encodings.isEmpty()) {
+      JsonTree encoding = JsonText.parseTree(binding.writeValue(value, Inclusion.CONFIGURED));
+      encodings.addAll(binding.hasRootName() ? encoding.members().values() : List.of(encoding));
+    }
+    return encodings;
+  }
+
+  /** Fails if a class in {@code type} gives its {@code JsonValue} a serializer or a format. */
+  private void checkWrappers(Type type, Set<String> visitedNames) throws IOException {
+    if (!visitedNames.add(type.getTypeName())) {
+      return;
+    }
+    switch (catalog.describeType(type)) {
+      case WrapperType wrapper -> {
+        if (binding.hasCustomJsonValue(type)) {
+          throw new IOException("a @JsonValue has its own serializer or format");
+        }
+        checkWrappers(wrapper.contentType(), visitedNames);
+      }
+      case TypeDescription.MapType map -> checkWrappers(map.valueType(), visitedNames);
+      default -> {}
+    }
   }
 
   /** A mapper may write an {@code Instant} in seconds, and another class in milliseconds. */
   private static Object convertTime(Instant instant, Class<?> memberClass) {
     if (memberClass == Date.class) {
       return Date.from(instant);
+    }
+    if (Date.class.isAssignableFrom(memberClass)) {
+      // The classes of java.sql are not named, because the module may be absent.
+      try {
+        return memberClass.getConstructor(long.class).newInstance(instant.toEpochMilli());
+      } catch (ReflectiveOperationException e) {
+        throw new IllegalArgumentException(
+            "cannot convert %s to %s".formatted(instant, memberClass.getName()), e);
+      }
+    }
+    if (Calendar.class.isAssignableFrom(memberClass)) {
+      return GregorianCalendar.from(instant.atZone(ZoneOffset.UTC));
     }
     if (memberClass == OffsetDateTime.class) {
       return instant.atOffset(ZoneOffset.UTC);
@@ -160,7 +194,7 @@ public final class QueryValues {
     return resolvedPointers.computeIfAbsent(
         pointer,
         _ -> {
-          PointerTypes types = PointerTypes.resolvePointer(rootClass, pointer, catalog);
+          PointerTypes types = PointerTypes.resolvePointer(rootClass, pointer, binding, catalog);
           List<Leaf> leaves = new ArrayList<>();
           for (Target target : types.getTargets()) {
             if (target.declaration() != null) {

@@ -74,7 +74,7 @@ final class RowMerger {
   }
 
   private static JsonTree addAlteredDefaults(JsonTree merged, JsonTree actual, JsonTree expected) {
-    if (!(merged instanceof ObjectTree)) {
+    if (!(merged instanceof ObjectTree object)) {
       return merged;
     }
     Map<String, JsonTree> members = new LinkedHashMap<>(merged.members());
@@ -89,7 +89,7 @@ final class RowMerger {
                     (stored, _) -> addAlteredDefaults(stored, actual.getMember(name), member));
               }
             });
-    return new ObjectTree(members);
+    return object.withMembers(members);
   }
 
   private JsonTree probeTree(JsonTree tree, Inclusion inclusion) throws IOException {
@@ -105,7 +105,7 @@ final class RowMerger {
 
   private JsonTree encodeUpdatedTree(Object value, Inclusion inclusion) throws IOException {
     Map<String, Object> sources = new HashMap<>();
-    byte[] json = binding.writeValue(value, inclusion, sources::put);
+    byte[] json = binding.writeValue(value, inclusion, Set.of(), sources::put);
     sources.forEach(
         (pointer, source) -> {
           if (source instanceof Set) {
@@ -119,7 +119,7 @@ final class RowMerger {
   /** A decoded set has an order, which is no change if the updated value's set there has none. */
   private JsonTree encodeTree(Object value, Inclusion inclusion) throws IOException {
     Map<String, Object> sources = new HashMap<>();
-    byte[] json = binding.writeValue(value, inclusion, sources::put);
+    byte[] json = binding.writeValue(value, inclusion, Set.of(), sources::put);
     sources.replaceAll(
         (pointer, source) ->
             source instanceof SequencedSet

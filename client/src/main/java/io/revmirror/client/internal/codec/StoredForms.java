@@ -22,7 +22,11 @@ import org.jspecify.annotations.Nullable;
  * form that all elements with the same known value share, and is refused if they differ.
  */
 final class StoredForms {
+  private record StoredMember(Class<?> owner, String name, JsonTree value) {}
+
   private final String arrayPath;
+  private final Set<StoredMember> markedMembers = new HashSet<>();
+  private final Set<StoredMember> unmarkedMembers = new HashSet<>();
   private final Map<JsonTree, Set<Map<String, JsonTree>>> formsByKnownValue = new HashMap<>();
   private final Map<String, StoredForms> members = new HashMap<>();
 
@@ -46,8 +50,14 @@ final class StoredForms {
   void addPart(StoredPart part) throws IOException {
     partCount++;
     addForm(part.known, part.storedForm);
-    if (part.stored instanceof ObjectTree && part.known instanceof ObjectTree) {
+    if (part.stored instanceof ObjectTree stored && part.known instanceof ObjectTree known) {
       objectCount++;
+      stored
+          .members()
+          .forEach(
+              (name, value) ->
+                  (stored.impliedNames().contains(name) ? markedMembers : unmarkedMembers)
+                      .add(new StoredMember(known.sourceClass(), name, value)));
       for (Map.Entry<String, StoredPart> member : part.getMembers().entrySet()) {
         getMember(member.getKey()).addPart(member.getValue());
         if (member.getValue().known.equals(Scalar.ABSENT)) {
@@ -84,7 +94,7 @@ final class StoredForms {
   }
 
   private JsonTree restoreChildren(JsonTree updated) throws IOException {
-    if (updated instanceof ObjectTree && objectCount > 0) {
+    if (updated instanceof ObjectTree object && objectCount > 0) {
       Set<String> names = new LinkedHashSet<>(updated.members().keySet());
       names.addAll(omittedNames);
       Map<String, JsonTree> restored = new LinkedHashMap<>();
@@ -95,7 +105,7 @@ final class StoredForms {
         }
         restored.putAll(member.restoreForm(name, updated.getMember(name)));
       }
-      return new ObjectTree(restored);
+      return new ObjectTree(restored, Object.class, findMarkedNames(object, restored));
     }
     if (updated instanceof ArrayTree && elements != null) {
       List<JsonTree> restored = new ArrayList<>();
@@ -105,6 +115,23 @@ final class StoredForms {
       return new ArrayTree(restored);
     }
     return updated;
+  }
+
+  private Set<String> findMarkedNames(ObjectTree updated, Map<String, JsonTree> restored)
+      throws IOException {
+    Set<String> names = new HashSet<>();
+    for (Map.Entry<String, JsonTree> entry : restored.entrySet()) {
+      StoredMember member =
+          new StoredMember(updated.sourceClass(), entry.getKey(), entry.getValue());
+      if (markedMembers.contains(member)) {
+        // The put itself decides the marker of a member that its class omits.
+        if (unmarkedMembers.contains(member) && updated.members().containsKey(member.name())) {
+          throw createAmbiguityException(arrayPath);
+        }
+        names.add(member.name());
+      }
+    }
+    return names;
   }
 
   private void addForm(JsonTree known, Map<String, JsonTree> form) {

@@ -1,16 +1,21 @@
 package io.revmirror.client.internal.codec;
 
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.revmirror.client.internal.codec.JsonTree.ArrayTree;
 import io.revmirror.client.internal.codec.JsonTree.ObjectTree;
 import io.revmirror.client.internal.codec.JsonTree.Scalar;
 import io.revmirror.client.internal.codec.decoder.TypeDescription.BeanType;
 import io.revmirror.client.internal.codec.decoder.TypeDescription.MapType;
+import io.revmirror.client.internal.codec.decoder.TypeDescription.Member;
+import io.revmirror.client.internal.codec.decoder.TypeDescription.ScalarType;
 import io.revmirror.client.internal.codec.decoder.TypeDescription.WrapperType;
 import java.io.IOException;
 import java.lang.reflect.Type;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Completes the operands of set updates and value guards with the {@link ImpliedMembers} of a
@@ -47,8 +52,14 @@ public final class TypedOperands {
       JsonTree value = isElement ? new ArrayTree(List.of(tree)) : tree;
       Inclusion inclusion = role == Role.ADDED_ELEMENT ? Inclusion.NON_NULL : Inclusion.ALWAYS;
       List<JsonTree> results =
-          PointerTypes.resolvePointer(rootClass, pointer, catalog).getTargets().stream()
-              .map(target -> completeValue(value, target.type(), inclusion))
+          PointerTypes.resolvePointer(rootClass, pointer, binding, catalog).getTargets().stream()
+              .map(
+                  target ->
+                      completeValue(
+                          value,
+                          target.type(),
+                          target.declaration() == null ? null : target.declaration().member(),
+                          inclusion))
               .distinct()
               .toList();
       return results.size() == 1
@@ -59,7 +70,8 @@ public final class TypedOperands {
     }
   }
 
-  private JsonTree completeValue(JsonTree value, Type type, Inclusion inclusion) {
+  private JsonTree completeValue(
+      JsonTree value, Type type, @Nullable Member parent, Inclusion inclusion) {
     if (value instanceof Scalar) {
       return value;
     }
@@ -67,32 +79,67 @@ public final class TypedOperands {
       case WrapperType(Type content, boolean isArray) when isArray && value instanceof ArrayTree ->
           new ArrayTree(
               value.elements().stream()
-                  .map(element -> completeValue(element, content, inclusion))
+                  .map(element -> completeValue(element, content, parent, inclusion))
                   .toList());
       case WrapperType(Type content, boolean isArray) when !isArray && !content.equals(type) ->
-          completeValue(value, content, inclusion);
+          completeValue(value, content, parent, inclusion);
       case MapType map when value instanceof ObjectTree -> {
         Map<String, JsonTree> entries = new LinkedHashMap<>(value.members());
-        entries.replaceAll((_, entry) -> completeValue(entry, map.valueType(), inclusion));
+        entries.replaceAll((_, entry) -> completeValue(entry, map.valueType(), parent, inclusion));
         yield new ObjectTree(entries);
       }
+      case BeanType bean when parent != null && parent.typeInfo() != null ->
+          completeSubtype(value, type, bean, parent, inclusion);
+      case ScalarType(Class<?> base) when parent != null && parent.typeInfo() != null ->
+          completeSubtype(value, type, BeanType.ofEmpty(base), parent, inclusion);
       case BeanType _ -> completeBean(value, type, inclusion);
       default -> value;
     };
   }
 
+  /** The mapper applies the {@code JsonTypeInfo} of {@code parent} only inside its owner. */
+  private JsonTree completeSubtype(
+      JsonTree value, Type type, BeanType base, Member parent, Inclusion inclusion) {
+    JsonTypeInfo.Value info = base.findTypeInfo(parent);
+    if (info == null) {
+      return completeBean(value, type, inclusion);
+    }
+    if (info.getInclusionType() == JsonTypeInfo.As.WRAPPER_OBJECT) {
+      Map<String, JsonTree> wrapper = new LinkedHashMap<>(value.members());
+      wrapper.replaceAll(
+          (id, bean) ->
+              completeBean(bean, findSubtype(new Scalar(id, true), type, base, parent), inclusion));
+      return value instanceof ObjectTree ? new ObjectTree(wrapper) : value;
+    }
+    if (value.elements().size() == 2) {
+      JsonTree id = value.getElement(0);
+      return new ArrayTree(
+          List.of(
+              id,
+              completeBean(value.getElement(1), findSubtype(id, type, base, parent), inclusion)));
+    }
+    String idName =
+        Objects.requireNonNullElse(
+            info.getPropertyName(), Objects.toString(info.getIdType().getDefaultPropertyName()));
+    return completeBean(value, findSubtype(value.getMember(idName), type, base, parent), inclusion);
+  }
+
+  /** Returns {@code type} itself if {@code id} names none of its known subtypes. */
+  private Type findSubtype(JsonTree id, Type type, BeanType base, Member parent) {
+    String name = id instanceof Scalar scalar ? scalar.text() : "";
+    for (Class<?> subtype : catalog.listSubtypes(base, parent)) {
+      if (subtype == parent.subtypes().get(name)
+          || subtype.getName().equals(name)
+          || (name.startsWith(".") && subtype.getName().endsWith(name))) {
+        return binding.createInspector().specializeType(type, subtype);
+      }
+    }
+    return type;
+  }
+
   private JsonTree completeBean(JsonTree value, Type type, Inclusion inclusion) {
     try {
-      Object decoded = binding.readValue(JsonText.writeTree(value), type);
-      if (decoded == null) {
-        return value;
-      }
-      // An omitted empty list that reads back as null is another value than a missing one.
-      Object reread = binding.readValue(binding.writeValue(decoded, Inclusion.CONFIGURED), type);
-      return reread == null
-              || ValueComparison.findDifference(decoded, reread, binding, catalog) != null
-          ? value
-          : ImpliedMembers.completeOperand(value, decoded, inclusion, binding, catalog);
+      return ImpliedMembers.completeOperand(value, type, inclusion, binding, catalog);
     } catch (IOException _) {
       return value; // An element may belong to another version of the class.
     }

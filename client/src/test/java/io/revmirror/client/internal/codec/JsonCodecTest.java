@@ -213,9 +213,9 @@ class JsonCodecTest {
     record Parent(Note note) {}
     String stored = "{'note':{'text':'a','author':null,'tags':[]}}";
     assertThat(putValue(stored, new Parent(new Note("b", null, List.of()))))
-        .isEqualTo("{'note':{'text':'b','author':null,'tags'  :[]}}");
+        .isEqualTo("{'note':{'text':'b','author':null,'tags':[]}}");
     assertThat(putValue(stored, new Parent(new Note(null, null, List.of()))))
-        .isEqualTo("{'note':{'author':null,'tags'  :[]}}");
+        .isEqualTo("{'note':{'author':null,'tags':[]}}");
     assertThat(putValue("[{'text':'a','author':null}]", new Note[] {new Note("b", null, null)}))
         .isEqualTo("[{'text':'b','author':null}]");
   }
@@ -340,7 +340,7 @@ class JsonCodecTest {
     assertThat(
             TestCodecs.toSingleQuoted(
                 TestCodecs.createCodec(version, Club.class).encode(new Club(List.of(member)))))
-        .isEqualTo("{'members':[" + expected.replace("'text':", "'text'  :") + "]}");
+        .isEqualTo("{'members':[" + expected.replace("'text':", "'text':") + "]}");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.revmirror.client.internal.codec.jackson2;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.core.util.JsonGeneratorDelegate;
 import com.fasterxml.jackson.databind.AnnotationIntrospector;
 import com.fasterxml.jackson.databind.BeanDescription;
@@ -15,6 +16,7 @@ import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.PropertyName;
 import com.fasterxml.jackson.databind.SerializationConfig;
 import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.ser.BeanPropertyWriter;
 import com.fasterxml.jackson.databind.ser.ContainerSerializer;
@@ -28,6 +30,8 @@ import io.revmirror.client.internal.codec.Inclusion;
 import io.revmirror.client.internal.codec.JacksonVersion;
 import io.revmirror.client.internal.codec.JsonBinding;
 import io.revmirror.client.internal.codec.MemberAccess;
+import io.revmirror.client.internal.codec.MemberEncodingException;
+import io.revmirror.client.internal.codec.MemberName;
 import io.revmirror.client.internal.codec.decoder.MapperInspector;
 import io.revmirror.client.internal.codec.decoder.TypeDescription;
 import java.io.ByteArrayOutputStream;
@@ -37,8 +41,11 @@ import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -50,7 +57,8 @@ public final class Jackson2Binding<T> implements JsonBinding<T> {
   private final ObjectMapper mapper;
   private final ObjectReader reader;
   private final ObjectWriter writer;
-  private final Map<Inclusion, ObjectWriter> widerWriters = new ConcurrentHashMap<>();
+  private final Map<Map.Entry<Inclusion, Set<MemberName>>, ObjectWriter> widerWriters =
+      new ConcurrentHashMap<>();
 
   /** Binds {@code type} with the default mapper. */
   public Jackson2Binding(Class<T> type) {
@@ -111,22 +119,38 @@ public final class Jackson2Binding<T> implements JsonBinding<T> {
 
   @Override
   public @Nullable Object readValue(byte[] json, Type type) throws IOException {
-    return reader.forType(mapper.constructType(type)).readValue(json);
+    return reader.withRootName("").forType(mapper.constructType(type)).readValue(json);
   }
 
   @Override
   public byte[] writeValue(Object value, Inclusion inclusion) throws IOException {
-    return getWriter(inclusion).writeValueAsBytes(value);
+    return getWriter(inclusion, Set.of()).writeValueAsBytes(value);
   }
 
   @Override
   public byte[] writeValue(
-      Object value, Inclusion inclusion, BiConsumer<String, @Nullable Object> sourceListener)
+      Object value,
+      Inclusion inclusion,
+      Set<MemberName> skippedMembers,
+      BiConsumer<String, @Nullable Object> sourceListener)
       throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try (JsonGenerator generator =
         new SourceReporter(writer.createGenerator(output), sourceListener)) {
-      getWriter(inclusion).writeValue(generator, value);
+      try {
+        getWriter(inclusion, skippedMembers).writeValue(generator, value);
+      } catch (IOException e) {
+        for (JsonStreamContext context = generator.getOutputContext();
+            context != null;
+            context = context.getParent()) {
+          Object owner = context.getCurrentValue();
+          String name = context.getCurrentName();
+          if (name != null && owner != null && !(owner instanceof Map)) {
+            throw new MemberEncodingException(new MemberName(owner.getClass(), name), e);
+          }
+        }
+        throw e;
+      }
     }
     return output.toByteArray();
   }
@@ -141,11 +165,32 @@ public final class Jackson2Binding<T> implements JsonBinding<T> {
     return output.toByteArray();
   }
 
-  private ObjectWriter getWriter(Inclusion inclusion) {
+  @Override
+  public boolean hasCustomJsonValue(Type type) {
+    SerializationConfig config = writer.getConfig();
+    AnnotatedMember accessor =
+        config.introspect(mapper.constructType(type)).findJsonValueAccessor();
+    AnnotationIntrospector annotations = config.getAnnotationIntrospector();
+    return accessor != null
+        && Stream.of(
+                annotations.findSerializer(accessor),
+                annotations.findContentSerializer(accessor),
+                annotations.findSerializationConverter(accessor),
+                annotations.findFormat(accessor))
+            .anyMatch(Objects::nonNull);
+  }
+
+  @Override
+  public boolean hasRootName() {
+    return writer.getConfig().useRootWrapping();
+  }
+
+  private ObjectWriter getWriter(Inclusion inclusion, Set<MemberName> skippedMembers) {
     return inclusion == Inclusion.CONFIGURED
         ? writer
         : widerWriters.computeIfAbsent(
-            inclusion, _ -> Jackson2InclusionIntrospector.createWriter(mapper, inclusion));
+            Map.entry(inclusion, Set.copyOf(skippedMembers)),
+            key -> Jackson2InclusionIntrospector.createWriter(mapper, inclusion, key.getValue()));
   }
 
   @SuppressWarnings("unchecked") // The innermost serializer of the property accepts argument.
@@ -174,13 +219,16 @@ public final class Jackson2Binding<T> implements JsonBinding<T> {
             type = type.getContentType()) {
           serializer = container.getContentSerializer();
         }
-        // The serializer of an Optional does not expose that of its content.
-        Object argument =
-            serializer != null
-                    && type.hasRawClass(Optional.class)
-                    && type.containedTypeOrUnknown(0).isTypeOrSuperTypeOf(value.getClass())
-                ? Optional.of(value)
-                : value;
+        // The serializer of a reference does not expose that of its content.
+        Object argument = value;
+        if (serializer != null
+            && type.containedTypeOrUnknown(0).isTypeOrSuperTypeOf(value.getClass())) {
+          if (type.hasRawClass(Optional.class)) {
+            argument = Optional.of(value);
+          } else if (type.hasRawClass(AtomicReference.class)) {
+            argument = new AtomicReference<>(value);
+          }
+        }
         if (serializer == null
             || serializer instanceof UnknownSerializer
             || !type.isTypeOrSuperTypeOf(argument.getClass())) {

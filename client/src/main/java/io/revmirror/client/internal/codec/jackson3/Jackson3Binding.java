@@ -6,6 +6,8 @@ import io.revmirror.client.internal.codec.Inclusion;
 import io.revmirror.client.internal.codec.JacksonVersion;
 import io.revmirror.client.internal.codec.JsonBinding;
 import io.revmirror.client.internal.codec.MemberAccess;
+import io.revmirror.client.internal.codec.MemberEncodingException;
+import io.revmirror.client.internal.codec.MemberName;
 import io.revmirror.client.internal.codec.decoder.MapperInspector;
 import io.revmirror.client.internal.codec.decoder.TypeDescription;
 import java.io.ByteArrayOutputStream;
@@ -15,8 +17,11 @@ import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -24,6 +29,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.TokenStreamContext;
 import tools.jackson.core.util.JsonGeneratorDelegate;
 import tools.jackson.databind.AnnotationIntrospector;
 import tools.jackson.databind.BeanDescription;
@@ -41,6 +47,7 @@ import tools.jackson.databind.SerializationConfig;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.introspect.AnnotatedMember;
 import tools.jackson.databind.introspect.BeanPropertyDefinition;
 import tools.jackson.databind.introspect.ClassIntrospector;
 import tools.jackson.databind.jsontype.TypeSerializer;
@@ -57,7 +64,8 @@ public final class Jackson3Binding<T> implements JsonBinding<T> {
   private final ObjectMapper mapper;
   private final ObjectReader reader;
   private final ObjectWriter writer;
-  private final Map<Inclusion, ObjectWriter> widerWriters = new ConcurrentHashMap<>();
+  private final Map<Map.Entry<Inclusion, Set<MemberName>>, ObjectWriter> widerWriters =
+      new ConcurrentHashMap<>();
 
   /** Takes {@code objectMapper} as an {@code Object}, so that callers link without Jackson 3. */
   public Jackson3Binding(Class<T> type, Object objectMapper) {
@@ -113,22 +121,39 @@ public final class Jackson3Binding<T> implements JsonBinding<T> {
 
   @Override
   public @Nullable Object readValue(byte[] json, Type type) throws IOException {
-    return callMapper(() -> reader.forType(mapper.constructType(type)).<Object>readValue(json));
+    return callMapper(
+        () -> reader.withRootName("").forType(mapper.constructType(type)).<Object>readValue(json));
   }
 
   @Override
   public byte[] writeValue(Object value, Inclusion inclusion) throws IOException {
-    return callMapper(() -> getWriter(inclusion).writeValueAsBytes(value));
+    return callMapper(() -> getWriter(inclusion, Set.of()).writeValueAsBytes(value));
   }
 
   @Override
   public byte[] writeValue(
-      Object value, Inclusion inclusion, BiConsumer<String, @Nullable Object> sourceListener)
+      Object value,
+      Inclusion inclusion,
+      Set<MemberName> skippedMembers,
+      BiConsumer<String, @Nullable Object> sourceListener)
       throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try (JsonGenerator generator =
         new SourceReporter(writer.createGenerator(output), sourceListener)) {
-      getWriter(inclusion).writeValue(generator, value);
+      try {
+        getWriter(inclusion, skippedMembers).writeValue(generator, value);
+      } catch (JacksonException e) {
+        for (TokenStreamContext context = generator.streamWriteContext();
+            context != null;
+            context = context.getParent()) {
+          Object owner = context.currentValue();
+          String name = context.currentName();
+          if (name != null && owner != null && !(owner instanceof Map)) {
+            throw new MemberEncodingException(new MemberName(owner.getClass(), name), e);
+          }
+        }
+        throw e;
+      }
     } catch (JacksonException e) {
       throw new IOException(e.getMessage(), e);
     }
@@ -152,11 +177,36 @@ public final class Jackson3Binding<T> implements JsonBinding<T> {
     }
   }
 
-  private ObjectWriter getWriter(Inclusion inclusion) {
+  @Override
+  public boolean hasCustomJsonValue(Type type) {
+    SerializationConfig config = writer.getConfig();
+    ClassIntrospector introspector = config.classIntrospectorInstance();
+    JavaType javaType = mapper.constructType(type);
+    AnnotatedMember accessor =
+        introspector
+            .introspectForSerialization(javaType, introspector.introspectClassAnnotations(javaType))
+            .findJsonValueAccessor();
+    AnnotationIntrospector annotations = config.getAnnotationIntrospector();
+    return accessor != null
+        && Stream.of(
+                annotations.findSerializer(config, accessor),
+                annotations.findContentSerializer(config, accessor),
+                annotations.findSerializationConverter(config, accessor),
+                annotations.findFormat(config, accessor))
+            .anyMatch(Objects::nonNull);
+  }
+
+  @Override
+  public boolean hasRootName() {
+    return writer.getConfig().useRootWrapping();
+  }
+
+  private ObjectWriter getWriter(Inclusion inclusion, Set<MemberName> skippedMembers) {
     return inclusion == Inclusion.CONFIGURED
         ? writer
         : widerWriters.computeIfAbsent(
-            inclusion, _ -> Jackson3InclusionIntrospector.createWriter(mapper, inclusion));
+            Map.entry(inclusion, Set.copyOf(skippedMembers)),
+            key -> Jackson3InclusionIntrospector.createWriter(mapper, inclusion, key.getValue()));
   }
 
   @SuppressWarnings("unchecked") // The innermost serializer of the property accepts argument.
@@ -184,13 +234,16 @@ public final class Jackson3Binding<T> implements JsonBinding<T> {
             type = type.getContentType()) {
           serializer = container.getContentSerializer();
         }
-        // The serializer of an Optional does not expose that of its content.
-        Object argument =
-            serializer != null
-                    && type.hasRawClass(Optional.class)
-                    && type.containedTypeOrUnknown(0).isTypeOrSuperTypeOf(value.getClass())
-                ? Optional.of(value)
-                : value;
+        // The serializer of a reference does not expose that of its content.
+        Object argument = value;
+        if (serializer != null
+            && type.containedTypeOrUnknown(0).isTypeOrSuperTypeOf(value.getClass())) {
+          if (type.hasRawClass(Optional.class)) {
+            argument = Optional.of(value);
+          } else if (type.hasRawClass(AtomicReference.class)) {
+            argument = new AtomicReference<>(value);
+          }
+        }
         if (serializer == null
             || serializer instanceof UnknownSerializer
             || !type.isTypeOrSuperTypeOf(argument.getClass())) {
