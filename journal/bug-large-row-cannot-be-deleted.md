@@ -36,3 +36,9 @@ A write adds one number for each index. A build evaluates the other indexes only
 What remains: a row of an earlier release with over 24 MiB of entries in unique indexes is deleted only after it was shrunk or one of them was dropped.
 
 Tests: `LargeRowTest`.
+
+## Open
+
+A model testing the fix saw the leadership move in 2 of 5 runs when a row of 0.6.0 with 23.5 MiB of entries expired, with three nodes on four shared cores.
+Small puts took up to 1.4 s and none failed; the row was up to 2 s late. The likely cause is the single log entry of that size. It was not tried on idle cores, and no test shows it.
+A lower limit would avoid such entries, but rebuild indexes for smaller rows.
