@@ -12,9 +12,13 @@ Two nodes exited with `OutOfMemoryError` within 7 s. Values of 1,000,000 bytes d
 ## Fix
 
 `MemoryLimits` derives every budget from the process's heap and direct memory, and `MemoryLimitsTest` asserts their sum for every heap from 512 MiB.
-Requests and frames are charged by their footprint. A leader refuses a large forwarded write beyond the budget with `OVERLOADED`.
+Requests are charged by their footprint. A leader refuses a large forwarded write beyond the budget with `OVERLOADED`.
 
 A smaller budget for frames would have closed connections, and so turned overload into `OUTCOME_UNKNOWN`. A frame beyond it now waits, unread, for up to 10 s.
+
+The first version kept incomplete frames on the heap, in 34 MiB, which 16 values fill. A model testing it put values from 48 clients on links of 4 Mbit/s: 28 of 304 ended with
+`OUTCOME_UNKNOWN`, and a fast client saved 107 instead of 503. A client's incomplete frame is therefore held in pooled direct buffers, which waste nothing, at the cost of one more copy.
+Beyond 128 such senders on the smallest heap, frames wait as before, and not in order.
 
 | Rejected | Why |
 |---|---|

@@ -1,6 +1,7 @@
 package io.revmirror.protocol.runtime;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.util.concurrent.FastThreadLocal;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.MalformedDataException;
@@ -8,6 +9,8 @@ import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.wire.Frame;
 import io.revmirror.protocol.wire.FrameCodec;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +33,13 @@ final class FrameAssembler {
         }
       };
 
-  private Semaphore budget;
+  /** Small enough for Netty to pool. */
+  private static final int PIECE_BYTES = 128 << 10;
+
+  /** A budgeted body, which is outside the heap until it is complete. */
+  private final List<ByteBuf> pieces = new ArrayList<>();
+
+  private @Nullable Semaphore budget;
   private int maxBodyBytes;
   private int prefixOffset;
   private int bodyBytes;
@@ -38,8 +47,11 @@ final class FrameAssembler {
   private int bodyOffset;
   private @Nullable Semaphore chargedBudget;
 
-  /** {@code budget} has one permit for each byte that incomplete frames may still take. */
-  FrameAssembler(int maxFirstBodyBytes, Semaphore budget) {
+  /**
+   * {@code budget} has one permit for each byte that incomplete frames may still take, or is null
+   * if they have no limit.
+   */
+  FrameAssembler(int maxFirstBodyBytes, @Nullable Semaphore budget) {
     this.maxBodyBytes = maxFirstBodyBytes;
     this.budget = budget;
   }
@@ -49,44 +61,44 @@ final class FrameAssembler {
    * or if it {@link #isWaitingForBudget}.
    */
   @Nullable Frame readFrame(ByteBuf input, WireVersion version) throws IOException {
-    if (body == null) {
-      if (!readPrefix(input)) {
-        return null;
-      }
-      body = allocateBody(input.readableBytes());
-      if (body == null) {
-        return null;
-      }
+    if (!hasPartialBody() && !(readPrefix(input) && tryBeginBody(input.readableBytes()))) {
+      return null;
     }
     int length = Math.min(input.readableBytes(), bodyBytes - bodyOffset);
-    input.readBytes(body, bodyOffset, length);
+    if (body == null) {
+      appendToPieces(input, length);
+    } else {
+      input.readBytes(body, bodyOffset, length);
+    }
     bodyOffset += length;
     if (bodyOffset < bodyBytes) {
       return null;
     }
-    ByteReader reader = new ByteReader(body, 0, bodyBytes);
+    ByteReader reader = new ByteReader(body == null ? joinPieces() : body, 0, bodyBytes);
     discardFrame();
     maxBodyBytes = FrameCodec.MAX_BODY_BYTES;
     return FrameCodec.readBody(reader, version);
   }
 
   boolean hasPartialBody() {
-    return body != null;
+    return body != null || chargedBudget != null;
   }
 
   boolean isWaitingForBudget() {
-    return body == null && prefixOffset == FrameCodec.PREFIX_BYTES;
+    return !hasPartialBody() && prefixOffset == FrameCodec.PREFIX_BYTES;
   }
 
-  /** Charges later frames to {@code newBudget}. */
-  void setBudget(Semaphore newBudget) {
-    budget = newBudget;
+  /** Exempts later frames from the budget. */
+  void removeBudget() {
+    budget = null;
   }
 
   /** Forgets the current frame and returns its bytes to the budget. */
   void discardFrame() {
     if (chargedBudget != null) {
-      chargedBudget.release(getChargedBytes());
+      pieces.forEach(ByteBuf::release);
+      pieces.clear();
+      chargedBudget.release(bodyBytes);
       chargedBudget = null;
     }
     body = null;
@@ -103,25 +115,42 @@ final class FrameAssembler {
     return prefixOffset == FrameCodec.PREFIX_BYTES;
   }
 
-  private int getChargedBytes() {
-    return (int) MemoryLimits.getFootprint(bodyBytes);
-  }
-
-  private byte @Nullable [] allocateBody(int availableBytes) throws IOException {
+  private boolean tryBeginBody(int availableBytes) throws IOException {
     if (bodyBytes < 0 || bodyBytes > maxBodyBytes) {
       throw new MalformedDataException(
           "frame length %d is outside 0..%d; check that both sides have the same TLS setting"
               .formatted(bodyBytes, maxBodyBytes));
     }
     if (bodyBytes <= Math.min(availableBytes, SHARED_BODY_BYTES)) {
-      return SHARED_BODY.get();
-    }
-    if (bodyBytes > MAX_UNBUDGETED_BYTES) {
-      if (!budget.tryAcquire(getChargedBytes())) {
-        return null;
-      }
+      body = SHARED_BODY.get();
+    } else if (budget == null || bodyBytes <= MAX_UNBUDGETED_BYTES) {
+      body = new byte[bodyBytes];
+    } else if (budget.tryAcquire(bodyBytes)) {
       chargedBudget = budget;
     }
-    return new byte[bodyBytes];
+    return hasPartialBody();
+  }
+
+  private void appendToPieces(ByteBuf input, int length) {
+    int copiedBytes = 0;
+    while (copiedBytes < length) {
+      if (pieces.isEmpty() || !pieces.getLast().isWritable()) {
+        int capacity = Math.min(PIECE_BYTES, bodyBytes - bodyOffset - copiedBytes);
+        pieces.add(ByteBufAllocator.DEFAULT.directBuffer(capacity, capacity));
+      }
+      int count = Math.min(length - copiedBytes, pieces.getLast().writableBytes());
+      pieces.getLast().writeBytes(input, count);
+      copiedBytes += count;
+    }
+  }
+
+  private byte[] joinPieces() {
+    byte[] joined = bodyBytes <= SHARED_BODY_BYTES ? SHARED_BODY.get() : new byte[bodyBytes];
+    int offset = 0;
+    for (ByteBuf piece : pieces) {
+      piece.getBytes(0, joined, offset, piece.writerIndex());
+      offset += piece.writerIndex();
+    }
+    return joined;
   }
 }

@@ -56,9 +56,9 @@ public record MemoryLimits(long heapBytes, long directBytes) {
     return Math.clamp(getTableAndRequestBytes() - tableBytes, maxBytes / 4, maxBytes);
   }
 
-  /** Returns the limit on the footprint of the frames that a listener is receiving. */
+  /** Returns the limit on the direct memory of the frames that a listener is receiving. */
   public int getIncompleteFrameBytes() {
-    return (int) Math.max(getShare(16, 0, 256), getFootprint(FrameCodec.MAX_BODY_BYTES));
+    return (int) Math.clamp(directBytes / 4, FrameCodec.MAX_BODY_BYTES, 256L << 20);
   }
 
   /** Returns the limit on the length of the log entries in memory. */
@@ -87,7 +87,7 @@ public record MemoryLimits(long heapBytes, long directBytes) {
   /** Returns the footprint of all parts on the heap, other than the tables and the requests. */
   long sumOtherParts() {
     return UNBUDGETED_BYTES
-        + getIncompleteFrameBytes()
+        + getFootprint(FrameCodec.MAX_BODY_BYTES)
         + HUMONGOUS_FACTOR * (getLogCacheBytes() + 2 * getBatchCacheBytes())
         + getConflictWindowBytes()
         + getCompiledSchemaBytes();

@@ -91,7 +91,7 @@ final class NettyConnection implements Connection {
       Endpoint remoteEndpoint,
       NettyEventLoop loop,
       int maxFirstBodyBytes,
-      Semaphore budget,
+      @Nullable Semaphore budget,
       BacklogLimiter backlogs,
       Function<Connection, ConnectionHandler> handlerFactory) {
 
@@ -113,7 +113,7 @@ final class NettyConnection implements Connection {
             server,
             loop,
             FrameCodec.MAX_BODY_BYTES,
-            new Semaphore(Integer.MAX_VALUE),
+            /* budget= */ null,
             new BacklogLimiter(Long.MAX_VALUE),
             opened -> handler);
     connection.handler = handler;
@@ -225,7 +225,7 @@ final class NettyConnection implements Connection {
     loop = target;
     handler = newHandler;
     // Clients that exhaust the budget of the listener must not be able to break a peer link.
-    assembler.setBudget(new Semaphore(Integer.MAX_VALUE));
+    assembler.removeBudget();
 
     backlog.stopCounting();
     channel

@@ -69,7 +69,7 @@ class ConnectionTest {
     byte[] payload = new byte[FrameCodec.MAX_BODY_BYTES - 100];
     List<Socket> stalledSenders = new ArrayList<>();
     try {
-      while (stalledSenders.size() < budgetBytes / MemoryLimits.getFootprint(payload.length)) {
+      while (stalledSenders.size() < budgetBytes / payload.length) {
         ByteWriter writer = new ByteWriter();
         FrameCodec.writeFrame(writer, 1, new Success(), WireVersion.CURRENT);
         stalledSenders.add(new Socket(endpoint.host(), endpoint.port()));

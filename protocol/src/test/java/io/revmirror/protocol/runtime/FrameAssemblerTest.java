@@ -38,7 +38,7 @@ class FrameAssemblerTest {
 
   @Test
   void boundsTheIncompleteFramesOfAllConnections() throws IOException {
-    Semaphore budget = new Semaphore(2 << 20);
+    Semaphore budget = new Semaphore(1 << 20);
     FrameAssembler first = createAssembler(budget);
     assertThat(first.readFrame(Unpooled.copyInt(1 << 20), WireVersion.CURRENT)).isNull();
 

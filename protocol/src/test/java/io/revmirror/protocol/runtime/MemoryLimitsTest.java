@@ -22,7 +22,10 @@ class MemoryLimitsTest {
         assertThat(requestBytes / 2)
             .isGreaterThanOrEqualTo(MemoryLimits.getMessageFootprint(Limits.MAX_COMMIT_BYTES));
       }
-      assertThat(limits.getBacklogBytes()).isLessThanOrEqualTo(heap / 4);
+      assertThat(limits.getBacklogBytes() + limits.getIncompleteFrameBytes())
+          .isLessThanOrEqualTo(heap / 2);
+      // Each of 100 slow clients may be sending the largest value.
+      assertThat(limits.getIncompleteFrameBytes()).isGreaterThan(100 * Limits.MAX_VALUE_BYTES);
     }
   }
 }
