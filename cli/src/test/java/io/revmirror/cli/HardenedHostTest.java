@@ -27,7 +27,8 @@ class HardenedHostTest {
                 "--node-id=1",
                 "--members=1=127.0.0.1:" + ClusterLayout.findFreeBasePort(),
                 "--data-dir=" + directory.resolve("data")))
-        .contains("cannot load the native zstd library", directory.resolve("absent").toString());
+        .contains(
+            "cannot load the native zstd library", directory.resolve("file/absent").toString());
   }
 
   @Test
@@ -38,10 +39,12 @@ class HardenedHostTest {
   }
 
   private String runUntilFailure(Class<?> mainClass, String... arguments) throws IOException {
+    // Netty creates an absent temporary directory, unless a file is in its path.
+    Files.createFile(directory.resolve("file"));
     Path outputFile = directory.resolve("output");
     Process process =
         JavaProcess.createBuilder(
-                List.of("-Djava.io.tmpdir=" + directory.resolve("absent")),
+                List.of("-Djava.io.tmpdir=" + directory.resolve("file/absent")),
                 mainClass.getName(),
                 List.of(arguments))
             .redirectErrorStream(true)
