@@ -185,6 +185,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [baseline](baseline.md): Compare later versions with the first commit that ran end to end.
 - [etcd-comparison](etcd-comparison.md): Run etcd under the same workload and checks, with a mirror and index keys of its own.
 - [cost-of-0.6.0](cost-of-0.6.0.md): Time the fixes and the restructuring of 0.6.0 together against 0.5.0.
+- [cost-of-0.7.0](cost-of-0.7.0.md): The burst and the peak rate before and after the fixes of 0.7.0.
 - [cost-of-0.5.0](cost-of-0.5.0.md): Time the fixes of 0.5.0 together against 0.4.0.
 
 ## Bugs
@@ -201,6 +202,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-background-jobs-skip-disk-guards](bug-background-jobs-skip-disk-guards.md): The leader's own jobs filled a disk, or stopped without a trace.
 - [bug-backup-exit-code](bug-backup-exit-code.md): `backup --continuous` exited with 143 after SIGTERM, whether or not its last revision could be restored.
 - [bug-backup-file-with-outdated-revocations](bug-backup-file-with-outdated-revocations.md): `backup FILE` could pair a snapshot with an older list of revoked identities.
+- [bug-backup-fills-its-disk](bug-backup-fills-its-disk.md): A continuous backup that filled its disk within one snapshot interval could free no space.
 - [bug-backup-of-lost-history](bug-backup-of-lost-history.md): After a `vouch` that lost commits, `revert` undid a revocation and a continuous backup continued the lost history.
 - [bug-backup-retains-class-loader](bug-backup-retains-class-loader.md): A closed `ContinuousBackup` kept the application's class loader from being collected.
 - [bug-backup-start-during-outage](bug-backup-start-during-outage.md): A continuous backup that started during an outage exited after 10 s.
@@ -224,6 +226,8 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-cache-of-lost-history](bug-cache-of-lost-history.md): Not reproduced: a mirror might serve or keep a cache whose commits a vouch has lost.
 - [bug-canceled-lock-call-aborts-its-retry](bug-canceled-lock-call-aborts-its-retry.md): A canceled lock call aborted its repetition.
 - [bug-changed-client-certificate](bug-changed-client-certificate.md): A running client could not commit after its certificate got other rights, and ignored a new certificate with the same name and expiry.
+- [bug-chart-java-options-break-commands](bug-chart-java-options-break-commands.md): The chart's `javaOptions` broke every command in a pod, and a numeric namespace broke its manifests.
+- [bug-chart-stops-second-pod](bug-chart-stops-second-pod.md): A rollout, a drain or a rollback stopped a second pod before the first was reachable again.
 - [bug-checker-version-after-delete](bug-checker-version-after-delete.md): Not reproduced: a checker of recorded histories reported wrong row versions in every run.
 - [bug-checkpoint-directory-sync-leak](bug-checkpoint-directory-sync-leak.md): A failed directory sync after a checkpoint's rename left a file that no retention deleted
 - [bug-checks-through-removed-node](bug-checks-through-removed-node.md): `ready` and `verify` succeeded while a voter was down, if their endpoint was a removed node.
@@ -250,6 +254,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-download-beside-checkpoint-fills-disk](bug-download-beside-checkpoint-fills-disk.md): At the disk quota, a follower that downloaded a snapshot while it wrote a checkpoint filled its file system
 - [bug-download-starves-at-disk-quota](bug-download-starves-at-disk-quota.md): At the disk quota, a download that was slower than one checkpoint never finished
 - [bug-download-stays-with-hanging-disk](bug-download-stays-with-hanging-disk.md): A snapshot download never left a follower whose disk hung.
+- [bug-downloading-replica-blocks-compact](bug-downloading-replica-blocks-compact.md): `compact` waited for a replica that was downloading a snapshot.
 - [bug-embedded-cluster-port-race](bug-embedded-cluster-port-race.md): `EmbeddedCluster` could lose a node's port to another socket, which failed tests now and then.
 - [bug-empty-array-hides-row](bug-empty-array-hides-row.md): An index that starts with a key segment omitted rows whose shared array is empty.
 - [bug-empty-flush-revision](bug-empty-flush-revision.md): `BulkWriter.flush()` without writes returned 0, which `waitForPropagation` rejects.
@@ -282,6 +287,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-former-hosts-supersede-current-disks](bug-former-hosts-supersede-current-disks.md): Running former hosts made intact current disks count as damaged, and the cluster then had no leader.
 - [bug-free-space-estimates-accumulate](bug-free-space-estimates-accumulate.md): Deletes were refused on an almost full disk that had room for them.
 - [bug-full-disk-after-restart](bug-full-disk-after-restart.md): Nodes that exited with a full disk stayed full after a restart
+- [bug-full-replica-downloads-forever](bug-full-replica-downloads-forever.md): A node whose disk could not hold a snapshot downloaded it again without end.
 - [bug-full-session-table-blocks-resolution](bug-full-session-table-blocks-resolution.md): An id without an outcome could not be resolved while the session table or its session was full.
 - [bug-future-revision-suppresses-demands](bug-future-revision-suppresses-demands.md): One `readAtLeast` of a revision far above the store's slowed all later ones.
 - [bug-get-changes-shares-arrays](bug-get-changes-shares-arrays.md): Repeated calls of `CommitEvent.getChanges` returned the same byte arrays.
@@ -290,9 +296,11 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-held-history-counts-against-quota](bug-held-history-counts-against-quota.md): History that a slow reader held counted against the disk quota, so writes were refused early
 - [bug-held-log-exceeds-disk-bound](bug-held-log-exceeds-disk-bound.md): A data directory exceeded its documented bound for seconds while a slow reader held the log.
 - [bug-id-before-empty-commit-expires](bug-id-before-empty-commit-expires.md): An acknowledged id resolved to `OUTCOME_EXPIRED` although the history was whole, if it or a later commit of its session had changed nothing.
+- [bug-idle-connections-fail-liveness-probe](bug-idle-connections-fail-liveness-probe.md): 256 idle connections without a certificate failed the liveness probe.
 - [bug-idle-etcd-streams-refuse-writes](bug-idle-etcd-streams-refuse-writes.md): Idle etcd watch streams filled the memory budget, and every etcd write then failed.
 - [bug-idle-session-outcome-expires](bug-idle-session-outcome-expires.md): The id of a client that had been idle for about a day resolved as `OUTCOME_EXPIRED` at once.
 - [bug-idle-watchers-delay-watches](bug-idle-watchers-delay-watches.md): Idle etcd watchers and waiting `Lock` calls delayed all other watches by seconds.
+- [bug-implied-markers](bug-implied-markers.md): Markers of implied members were lost or wrong.
 - [bug-import-byte-order-mark-as-text](bug-import-byte-order-mark-as-text.md): `import --encoding windows-1252` stored a UTF-8 byte order mark in the first member's name.
 - [bug-import-names-under-hidden-index](bug-import-names-under-hidden-index.md): An import with a prefix-limited certificate skipped the check of similar names.
 - [bug-import-saves-malformed-csv-rows](bug-import-saves-malformed-csv-rows.md): An import saved a ragged first CSV row with shifted cells, and a repeated header with a byte order mark as a row.
@@ -313,9 +321,11 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-killed-restore](bug-killed-restore.md): A killed `restore` could not be repeated, and a node started on its directory without the data.
 - [bug-large-entry-elections](bug-large-entry-elections.md): Open: a large entry causes elections if it takes longer than the election timeout to reach a majority.
 - [bug-large-row-cannot-be-deleted](bug-large-row-cannot-be-deleted.md): A row with over 8 MiB of index entries could not be deleted, and delayed other expiries.
+- [bug-largest-catalog-blocks-snapshots](bug-largest-catalog-blocks-snapshots.md): The largest permitted catalog made every snapshot download fail.
 - [bug-late-admin-requests](bug-late-admin-requests.md): A delayed `identity reinstate` undid a later revocation, and a vouch outlasted the command that sent it.
 - [bug-late-decode-failure-gives-no-reload](bug-late-decode-failure-gives-no-reload.md): A listener got no `onReload` if `getChanges` failed after `onCommit` had returned.
 - [bug-late-etcd-write](bug-late-etcd-write.md): An etcd write could commit after its timeout, and undo a delete that followed that timeout.
+- [bug-late-etcd-write-after-stall](bug-late-etcd-write-after-stall.md): An etcd write that was first on its connection, or followed a pause, could commit after its timeout.
 - [bug-late-mount-resets-retention](bug-late-mount-resets-retention.md): A continuous backup whose volume was mounted during its start replaced the remembered retention with 7 days, and deleted older history.
 - [bug-late-write-of-busy-connection](bug-late-write-of-busy-connection.md): An etcd write of a client that keeps writing committed after its timeout and undid a later delete.
 - [bug-leader-with-hanging-read](bug-leader-with-hanging-read.md): A leader whose disk hung kept leading while a follower needed entries from that disk, and all commits stopped.
@@ -350,12 +360,14 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-prefix-deletion-ignores-leases](bug-prefix-deletion-ignores-leases.md): Repeated deletions of an empty prefix kept the readers of an enclosing range from committing.
 - [bug-previous-rows-of-hot-key](bug-previous-rows-of-hot-key.md): A feed behind a hot key never caught up, and blocked other clients' scans and watches.
 - [bug-query-shares-bound](bug-query-shares-bound.md): A query changed when its caller reused the array of a key bound.
+- [bug-query-uses-default-encoding](bug-query-uses-default-encoding.md): A typed query used the default encoding and missed rows.
 - [bug-queued-commit-restarts-upload](bug-queued-commit-restarts-upload.md): A commit that timed out behind the same client's slow upload closed their connection, so the upload never finished.
 - [bug-quota-of-stopped-voter-forgotten](bug-quota-of-stopped-voter-forgotten.md): The memory quota of a voter that was down was forgotten once the others had restarted
 - [bug-range-read-starves](bug-range-read-starves.md): A transaction that read a range or an index entry never committed while one row in it was hot.
 - [bug-read-burst-not-retryable](bug-read-burst-not-retryable.md): A burst of reads on a `StoreClient` failed with the non-retryable `LIMIT_EXCEEDED`.
 - [bug-read-error-stops-start](bug-read-error-stops-start.md): Open: a read error in a checkpoint, log segment or state file stops every start of the node.
 - [bug-read-goes-back-after-rejection](bug-read-goes-back-after-rejection.md): A read went back after a rejection.
+- [bug-readiness-probe-ignores-stalled-disk](bug-readiness-probe-ignores-stalled-disk.md): `/readyz` was 200 beside a stalled disk, so the disruption budget allowed an eviction that ended all commits.
 - [bug-recover-ignores-replica](bug-recover-ignores-replica.md): `recover` ignored a replica that had every commit.
 - [bug-recover-refuses-lagging-node](bug-recover-refuses-lagging-node.md): `recover` called a lagging disk another copy of the cluster.
 - [bug-recreated-keyspace-never-ready](bug-recreated-keyspace-never-ready.md): A recreated keyspace never became ready.
@@ -365,6 +377,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-renewal-of-copied-certificate](bug-renewal-of-copied-certificate.md): `certs renew` wrote an admin key into the directory of a reader that held a copy of the admin's public certificate.
 - [bug-renumbering-merges-revisions](bug-renumbering-merges-revisions.md): Three clients held one lock after a `recover` that lost nothing.
 - [bug-repeated-increments-too-large](bug-repeated-increments-too-large.md): Open: a transaction with 1,100 increments of one 15 KB row fails with `COMMIT_TOO_LARGE`.
+- [bug-replica-never-gets-manifest](bug-replica-never-gets-manifest.md): A download on a slow link never received its manifest.
 - [bug-resolve-inside-body](bug-resolve-inside-body.md): `resolveCommit` and `waitForPropagation` worked inside a transaction body.
 - [bug-restarted-mirror-serves-deleted-row](bug-restarted-mirror-serves-deleted-row.md): A restarted mirror served a row whose deletion was in its cache.
 - [bug-restore-confirms-omitted-revision](bug-restore-confirms-omitted-revision.md): After a restore, a barrier or minimum revision confirmed a commit that the backup lacked.
