@@ -58,22 +58,21 @@ final class LinkDistance {
     return hasFreeSlot || (slotHolder != null && slotHolder.isOpen());
   }
 
+  /**
+   * Each probe but the first has a random delay. Clients that start together tick together, so
+   * their probes would otherwise queue at the node every time, and inflate all samples.
+   */
   void probeIfDue(RpcConnection connection) {
     if (isProbing || (roundTrips.isFull() && !context.hasPassed(nextProbeNanos))) {
       return;
     }
     isProbing = true;
-    long sentNanos = context.getNanoTime();
-    nextProbeNanos = sentNanos + INTERVAL_NANOS;
-    Futures.addCallback(
-        connection.call(new LinkProbe(false), LinkProbeReply.class, TIMEOUT_NANOS),
-        (reply, _) -> {
-          isProbing = false;
-          if (reply != null) {
-            hasFreeSlot = reply.hasRoom();
-            addSample(sentNanos);
-          }
-        });
+    if (hasSample) {
+      long delayNanos = context.getEnvironment().getRandom().nextLong(ClientContext.TICK_NANOS);
+      context.getLoop().schedule(delayNanos, () -> sendProbe(connection));
+    } else {
+      sendProbe(connection);
+    }
   }
 
   /** {@code stream} must have a subscription. */
@@ -85,6 +84,20 @@ final class LinkDistance {
           hasFreeSlot &= reply.hasRoom();
         },
         _ -> {});
+  }
+
+  private void sendProbe(RpcConnection connection) {
+    long sentNanos = context.getNanoTime();
+    nextProbeNanos = sentNanos + INTERVAL_NANOS;
+    Futures.addCallback(
+        connection.call(new LinkProbe(false), LinkProbeReply.class, TIMEOUT_NANOS),
+        (reply, _) -> {
+          isProbing = false;
+          if (reply != null) {
+            hasFreeSlot = reply.hasRoom();
+            addSample(sentNanos);
+          }
+        });
   }
 
   private void addSample(long sentNanos) {
