@@ -20,4 +20,9 @@ with `NO_QUORUM`, which the Java client no longer repeats. A client of 0.6.0 rep
 **Cost.** A write of the first 1.8 s is still accepted and may commit late, as P9 allows. In an idle store, that time starts with the first write after the disks stall.
 A majority whose every sync takes over 3.6 s now refuses some writes. Each flush of the leader computes one more majority value; that was not timed.
 
+**Regression.** A model that checked the fix removed one follower under steady writes, while the other's syncs took 50 ms longer: 52 to 117 puts failed with `NO_QUORUM`.
+A voter that always syncs behind the commit index shows no progress, so the new majority's stall was at once as old as that lag. The leader now keeps the latest progress time of any majority
+in its term, so a stall begins no earlier than the last progress of the old majority. A crash did not show the fault, because the crashed voter's last progress still counts.
+Counting every sync as progress was rejected untried: a follower that catches up would again let writes queue. `StalledQuorumTest` covers a trailing follower and a trailing leader, with a removal and with a crash.
+
 **Tests.** `StalledQuorumTest`, and `MajorityLossTest.writesAreRefusedAndReadsAnsweredWhileTheDisksOfAMajorityAreStalled`.

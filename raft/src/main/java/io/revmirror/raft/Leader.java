@@ -33,6 +33,7 @@ final class Leader implements Role {
   private long roundStartNanos;
   private long progressCount;
   private long progressNanos;
+  private long quorumProgressNanos;
   private long quorumStallNanos;
   private long unblockedNanos;
 
@@ -55,6 +56,7 @@ final class Leader implements Role {
     context.onLeaderFound();
     followers.updateMembers();
     progressNanos = context.getNowNanos();
+    quorumProgressNanos = progressNanos;
     unblockedNanos = progressNanos;
     startRound();
   }
@@ -167,12 +169,17 @@ final class Leader implements Role {
     return this;
   }
 
+  /**
+   * Keeps the progress of earlier memberships, because a new majority may need a voter that has
+   * always synced behind the commit index and so has shown none.
+   */
   private void updateQuorumStall() {
     syncProgress.recordDurableIndex(log.getDurableIndex());
-    quorumStallNanos =
-        context.getNowNanos()
-            - followers.getMajorityValue(
-                syncProgress.getProgressNanos(), FollowerProgress::getQuorumProgressNanos);
+    long majorityNanos =
+        followers.getMajorityValue(
+            syncProgress.getProgressNanos(), FollowerProgress::getQuorumProgressNanos);
+    quorumProgressNanos = Math.max(quorumProgressNanos, majorityNanos);
+    quorumStallNanos = context.getNowNanos() - quorumProgressNanos;
   }
 
   /** Returns whether neither reads nor commits progress, and the followers can elect a leader. */

@@ -8,6 +8,8 @@ import io.revmirror.raft.simulation.Cluster;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Voters that respond to node 1, the leader, but do not sync. All durations are simulated time. */
 class StalledQuorumTest {
@@ -80,6 +82,33 @@ class StalledQuorumTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, true", "3, false", "1, true", "1, false"})
+  void trailingVoterStopsNoProposalOnceTheMajorityNeedsIt(int trailingId, boolean isRemoval) {
+    cluster.getNode(trailingId).setSyncMillis(50);
+    proposeSteadily(5000);
+    if (isRemoval) {
+      leader.removeMember(2);
+    } else {
+      cluster.getNode(2).crash();
+    }
+    proposeSteadily(5000);
+    assertThat(leader.getTerm()).isEqualTo(term);
+  }
+
+  @Test
+  void stallAfterARemovalIsMeasuredFromTheLastCommit() {
+    cluster.getNode(3).setSyncMillis(50);
+    proposeSteadily(5000);
+    stallDisks(cluster, 3);
+    proposeSteadily(200);
+    leader.removeMember(2);
+    cluster.runFor(3500);
+    assertThat(leader.isWriteQuorumLost()).isFalse();
+    cluster.runFor(200);
+    assertThat(leader.isWriteQuorumLost()).isTrue();
+  }
+
   @Test
   void stalledLeaderResignsForAMajorityThatItCannotReach() {
     cutLinksToLeader(cluster, 3);
@@ -147,6 +176,14 @@ class StalledQuorumTest {
       cluster.commitCommand();
     }
     assertThat(leader.getTerm()).isEqualTo(term);
+  }
+
+  private void proposeSteadily(long durationMillis) {
+    for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 10) {
+      assertThat(leader.isAcceptingProposals()).isTrue();
+      cluster.getDriver(1).proposeCommand();
+      cluster.runFor(10);
+    }
   }
 
   private static void assertOtherLeaderCommitsWithin(Cluster target, long limitMillis) {
