@@ -12,9 +12,11 @@ The leader stops sending entries to a removed node, so the node never learned of
 
 ## Fix
 
-A removed node still dials the members. Each sends it `PeerRemoved` with its heartbeats once `removedIds` lists it, which happens only after the removal has committed. The node then closes its etcd port.
+A removed node still dials the members. Each sends it `PeerRemoved` with its heartbeats once `removedIds` of its committed membership lists it. The node then closes its etcd port.
 
 Stopping the process, as etcd does, was rejected untried: a supervisor would restart it in a loop, and `status` could no longer show it. Java clients already leave a node that names no leader.
+
+The first version read the latest membership, on the wrong assumption that `removedIds` lists only committed removals. A replica enters that list with the removal's own entry. A model that checked the fix crashed the voters before that entry committed: the replica stayed a member, with its etcd port closed. `PeerLinksTest.reportsTheRemovalOfAReplicaOnlyAfterItsCommit` fails with that version.
 
 ## Limits
 

@@ -470,6 +470,11 @@ public final class RaftNode {
     return context.getMembership();
   }
 
+  /** Returns the membership at this node's commit index. */
+  public Membership getCommittedMembership() {
+    return log.getCommittedMembership();
+  }
+
   public LogPosition getLastPosition() {
     return log.getLastPosition();
   }

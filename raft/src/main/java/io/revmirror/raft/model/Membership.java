@@ -23,8 +23,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param leavingId a node that was just removed, or {@link Member#NONE}. Its removal may never
  *     commit, so a cold start still needs its vote.
- * @param removedIds the ids of former members whose removal has committed. They are never reused,
- *     so that a cold start can tell a removed node from one that an old disk has not heard of.
+ * @param removedIds the ids of former members whose removal has committed, or, for a replica,
+ *     commits with this membership. They are never reused, so that a cold start can tell a removed
+ *     node from one that an old disk has not heard of.
  * @param incarnationsById the only incarnation of each node whose votes and acknowledgements may
  *     count. A node has none until a leader starts to admit it.
  * @param formatVersion the format of the newest release that every member has run. Only entries

@@ -344,7 +344,7 @@ final class PeerLinks implements PeerConnection.Listener {
     quotaMonitor.createDetails().ifPresent(connection::sendMessage);
     connection.sendMessage(quotaMonitor.createStatus());
     connection.sendMessage(new PeerClock(context.environment().currentTimeMillis()));
-    if (raft.getMembership().removedIds().contains(connection.getPeerId())
+    if (raft.getCommittedMembership().removedIds().contains(connection.getPeerId())
         && connection.getWireVersion().isAtLeast(WireVersion.V0_7_0)) {
       connection.sendMessage(new PeerRemoved());
     }

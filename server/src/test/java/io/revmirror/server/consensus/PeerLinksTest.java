@@ -10,6 +10,7 @@ import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.cluster.Hello;
+import io.revmirror.protocol.cluster.PeerRemoved;
 import io.revmirror.protocol.cluster.PeerState;
 import io.revmirror.protocol.cluster.RaftPayload;
 import io.revmirror.protocol.cluster.Topology;
@@ -19,9 +20,12 @@ import io.revmirror.protocol.runtime.ConnectionHandler;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.protocol.runtime.SystemEnvironment;
+import io.revmirror.raft.message.AppendRequest;
 import io.revmirror.raft.message.VoteKind;
 import io.revmirror.raft.message.VoteRequest;
 import io.revmirror.raft.message.VoteResponse;
+import io.revmirror.raft.model.EntryType;
+import io.revmirror.raft.model.LogEntry;
 import io.revmirror.raft.model.LogPosition;
 import io.revmirror.raft.model.Member;
 import io.revmirror.raft.model.Membership;
@@ -171,8 +175,53 @@ class PeerLinksTest {
         .isInstanceOf(VoteResponse.class);
   }
 
-  private void startNode(boolean isUpgraded) throws IOException {
+  @Test
+  void reportsTheRemovalOfAReplicaOnlyAfterItsCommit() throws IOException {
+    Membership membership =
+        createMembership(true).withMember(new Member(3, "127.0.0.1:0", Member.Kind.REPLICA));
+    startNode(membership);
+    Recorder replica = dialNode(Hello.forPeer(CLUSTER_ID, 3), 3, 0);
+    PeerState state = replica.waitForMessage(PeerState.class);
+    LogEntry removal =
+        new LogEntry(
+            state.lastIndex() + 1,
+            state.lastTerm() + 1,
+            EntryType.MEMBERSHIP,
+            membership.withoutMember(3).encode());
+    Recorder leader = dialNode(PEER_HELLO, 2, LOGGED_INCARNATION);
 
+    leader.sendEntry(new LogPosition(state.lastIndex(), state.lastTerm()), removal, 0);
+    // The second PeerState follows the last message of the first heartbeat.
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () ->
+                replica
+                        .getMessages(PeerState.class)
+                        .filter(next -> next.lastIndex() == removal.index())
+                        .count()
+                    >= 2);
+    assertThat(replica.getMessages(PeerRemoved.class)).isEmpty();
+
+    leader.sendEntry(
+        new LogPosition(state.lastIndex(), state.lastTerm()), removal, removal.index());
+    replica.waitForMessage(PeerRemoved.class);
+  }
+
+  private Membership createMembership(boolean isUpgraded) {
+    return Membership.of(
+            List.of(
+                new Member(1, ANY_PORT.toString(), true),
+                new Member(2, peerEndpoint.toString(), true)))
+        .withIncarnation(2, LOGGED_INCARNATION)
+        .withUpgraded(isUpgraded);
+  }
+
+  private void startNode(boolean isUpgraded) throws IOException {
+    startNode(createMembership(isUpgraded));
+  }
+
+  private void startNode(Membership membership) throws IOException {
     NodeConfig defaults =
         NodeConfig.createDefault(
             1, Map.of(1, ANY_PORT, 2, peerEndpoint), directory.resolve("data"));
@@ -181,13 +230,6 @@ class PeerLinksTest {
             .withClientLoopCount(1)
             .withCommit(defaults.commit().withConflictWindowBytes(1 << 20))
             .withStorage(defaults.storage().withMarkerDirectory(directory.resolve("markers")));
-    Membership membership =
-        Membership.of(
-                List.of(
-                    new Member(1, ANY_PORT.toString(), true),
-                    new Member(2, peerEndpoint.toString(), true)))
-            .withIncarnation(2, LOGGED_INCARNATION)
-            .withUpgraded(isUpgraded);
     StorageFormat.formatDirectory(
         config.storage(), environment.getDisk(), new NodeIdentity(CLUSTER_ID, 1), membership);
     node = StoreNode.start(config, environment);
@@ -216,9 +258,11 @@ class PeerLinksTest {
   private static final class Recorder implements ConnectionHandler {
     private final Queue<Message> messages = new ConcurrentLinkedQueue<>();
     private final CompletableFuture<Void> closure = new CompletableFuture<>();
+    private volatile Connection lastConnection;
 
     @Override
     public void onMessage(Connection connection, long requestId, Message message) {
+      lastConnection = connection;
       messages.add(message);
       if (message instanceof Hello hello && hello.findWireVersion() != WireVersion.V0_6_0) {
         connection.send(
@@ -236,6 +280,13 @@ class PeerLinksTest {
     @Override
     public void onClose(Connection connection, Throwable cause) {
       closure.complete(null);
+    }
+
+    void sendEntry(LogPosition previous, LogEntry entry, long commitIndex) {
+      AppendRequest request =
+          new AppendRequest(entry.term(), previous, List.of(entry), commitIndex, 0, 1, null, null);
+      lastConnection.send(
+          Connection.PUSH_REQUEST_ID, new RaftPayload(RaftMessageCodec.encode(request)));
     }
 
     <T> Stream<T> getMessages(Class<T> type) {
