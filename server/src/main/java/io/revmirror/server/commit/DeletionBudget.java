@@ -13,7 +13,7 @@ final class DeletionBudget {
   static final long BYTES_PER_SECOND = 32 << 20;
 
   /** The tombstone and the headers in the row history. */
-  private static final int ROW_OVERHEAD_BYTES = 128;
+  static final int ROW_OVERHEAD_BYTES = 128;
 
   private static final long SECOND_NANOS = SECONDS.toNanos(1);
 
@@ -27,6 +27,10 @@ final class DeletionBudget {
   DeletionBudget(LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
     refillNanos = nanoClock.getAsLong();
+  }
+
+  boolean isEnabled() {
+    return isEnabled;
   }
 
   void setEnabled(boolean value) {

@@ -5,7 +5,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.revmirror.engine.EngineView;
 import io.revmirror.engine.batch.CommitAuthor;
+import io.revmirror.engine.lease.RowVersionId;
 import io.revmirror.engine.model.CommitOrigin;
 import io.revmirror.engine.model.Lease;
 import io.revmirror.protocol.ErrorCode;
@@ -44,6 +46,12 @@ public final class LeaseManager implements BackgroundJob {
   private static final int MAX_RUNNING_EXPIRY_COUNT = 256;
   private static final long MIN_RETRY_DELAY_MILLIS = 250;
   private static final long MAX_RETRY_DELAY_MILLIS = 5000;
+
+  /** A lease whose rows cost the expiry budget no more than this never waits for it. */
+  private static final int MAX_SMALL_LEASE_BYTES = 64 << 10;
+
+  /** Bounds the time for which one search for a small lease occupies the core loop. */
+  private static final int MAX_SKIPPED_LEASE_COUNT = 1024;
 
   /** The delay after a failed expiry, as a multiple of its duration. */
   private static final int RETRY_DELAY_FACTOR = 9;
@@ -92,11 +100,14 @@ public final class LeaseManager implements BackgroundJob {
   /** One for each lease whose grant has been applied. */
   private final Map<Long, Timer> timersByLeaseId = new HashMap<>();
 
-  /** The timers whose expiry is not running. */
+  /** The timers whose expiry is neither running nor throttled. */
   private final NavigableSet<Timer> waitingTimers =
       new TreeSet<>(
           Comparator.comparingLong(Timer::expiryMillis)
               .thenComparingLong(timer -> timer.lease().id()));
+
+  /** The due timers of large leases, moved from {@link #waitingTimers} to wait for the budget. */
+  private final NavigableSet<Timer> throttledTimers = new TreeSet<>(waitingTimers.comparator());
 
   /** Why the last expiry failed, for each lease that is still due. */
   private final Map<Long, String> failuresByLeaseId = new HashMap<>();
@@ -190,14 +201,52 @@ public final class LeaseManager implements BackgroundJob {
       budgetWaiters.remove().complete(null);
     }
     List<Timer> dueTimers = new ArrayList<>();
-    while (runningExpiryCount < MAX_RUNNING_EXPIRY_COUNT
-        && !expiryBudget.isExhausted()
-        && !waitingTimers.isEmpty()
-        && isDue(waitingTimers.first())) {
-      dueTimers.add(waitingTimers.removeFirst());
+    // An expiry that waits for the budget does not count, so that it blocks no small lease.
+    while (runningExpiryCount - budgetWaiters.size() < MAX_RUNNING_EXPIRY_COUNT) {
+      Timer timer = pollStartableTimer();
+      if (timer == null) {
+        break;
+      }
+      dueTimers.add(timer);
       runningExpiryCount++;
     }
     dueTimers.forEach(timer -> runExpiry(clientId, timer));
+  }
+
+  /** Removes a due timer whose expiry may start. Throttled ones go last, as they are large. */
+  private @Nullable Timer pollStartableTimer() {
+    int skippedCount = 0;
+    while (!waitingTimers.isEmpty() && isDue(waitingTimers.first())) {
+      Timer timer = waitingTimers.removeFirst();
+      if (!expiryBudget.isEnabled() || isSmallLease(timer.lease())) {
+        return timer;
+      }
+      throttledTimers.add(timer);
+      if (++skippedCount == MAX_SKIPPED_LEASE_COUNT) {
+        return null;
+      }
+    }
+    return expiryBudget.isExhausted() ? null : throttledTimers.pollFirst();
+  }
+
+  private boolean isSmallLease(Lease lease) {
+    return state.getEngine().readView(view -> isSmallLease(lease, view));
+  }
+
+  /** Stops reading rows once they exceed {@link #MAX_SMALL_LEASE_BYTES}. */
+  private boolean isSmallLease(Lease lease, EngineView view) {
+    long byteCount = 0;
+    for (RowVersionId version : state.getLeases().getVersions(lease.id())) {
+      byte[] value = view.getValue(version.key());
+      byteCount +=
+          DeletionBudget.ROW_OVERHEAD_BYTES
+              + version.key().length
+              + (value == null ? 0 : value.length);
+      if (byteCount > MAX_SMALL_LEASE_BYTES) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void runExpiry(long clientId, Timer timer) {
@@ -219,7 +268,7 @@ public final class LeaseManager implements BackgroundJob {
             renewalCheck,
             () -> lockDeadlineNanos - nanoClock.getAsLong());
     var _ =
-        runRevocation(timer.lease(), change -> submitExpiryStep(caller, change))
+        runRevocation(timer.lease(), change -> submitExpiryStep(caller, timer.lease(), change))
             .whenComplete(
                 (_, error) -> {
                   runningExpiryCount--;
@@ -231,9 +280,9 @@ public final class LeaseManager implements BackgroundJob {
                 });
   }
 
-  /** Charges the step to the budget. If it is not the last, its result waits for the budget. */
+  /** Charges the step to the budget. Its result waits for the budget if large rows remain. */
   private CompletableFuture<ProcedureResult<Boolean>> submitExpiryStep(
-      LeaseCaller caller, Predicate<LeaseDraft> change) {
+      LeaseCaller caller, Lease lease, Predicate<LeaseDraft> change) {
     AtomicReference<LeaseDraft> evaluatedDraft = new AtomicReference<>();
     return submitChange(
             caller,
@@ -245,7 +294,7 @@ public final class LeaseManager implements BackgroundJob {
             step -> {
               LeaseDraft draft = requireNonNull(evaluatedDraft.get());
               expiryBudget.chargeRows(draft.getRevokedRowCount(), draft.getRevokedBytes());
-              if (step.value() || !expiryBudget.isExhausted()) {
+              if (step.value() || !expiryBudget.isExhausted() || isSmallLease(lease)) {
                 return CompletableFuture.completedFuture(step);
               }
               CompletableFuture<@Nullable Void> refill = new CompletableFuture<>();
@@ -326,6 +375,7 @@ public final class LeaseManager implements BackgroundJob {
     Timer previous = timersByLeaseId.put(timer.lease().id(), timer);
     if (previous != null) {
       waitingTimers.remove(previous);
+      throttledTimers.remove(previous);
     }
     waitingTimers.add(timer);
   }
@@ -336,6 +386,7 @@ public final class LeaseManager implements BackgroundJob {
       timersByLeaseId.remove(lease.id());
       failuresByLeaseId.remove(lease.id());
       waitingTimers.remove(timer);
+      throttledTimers.remove(timer);
     }
   }
 

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** 128 MiB of rows expire together, which is four seconds of a {@link DeletionBudget}. */
 class ExpiryRateTest {
@@ -68,6 +69,37 @@ class ExpiryRateTest {
     assertThat(leader.getValue("small/0")).isNull();
     assertThat(leader.getValue("lock/0")).isNull();
     assertThat(leader.getView().getRowCount()).isPositive();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ONE_LEASE", "MANY_LEASES"})
+  void largeLeasesDoNotDelayASmallLease(Expiry expiry) {
+    putLargeRows(expiry);
+    leader.getPipeline().setRowHistoryHeld(true);
+    putRows("lock/", 0, 1, grantLease(ROW_COUNT + 1));
+
+    runExpiry(1100);
+
+    assertThat(leader.getValue("lock/0")).isNull();
+    assertThat(leader.getView().getRowCount()).isPositive();
+  }
+
+  @Test
+  void leaseThatIsRenewedWhileItWaitsForTheBudgetIsKept() {
+    putLargeRows(Expiry.MANY_LEASES);
+    long leaseId = ROW_COUNT + 1;
+    putRows("renewed/", 0, 8, grantLease(leaseId));
+    leader.getPipeline().setRowHistoryHeld(true);
+    runExpiry(1100);
+
+    for (int count = 0; count < 7; count++) {
+      assertThat(leader.getPipeline().getLeases().renewLease(leaseId, Lease.UNRESTRICTED_SCOPE_ID))
+          .extracting(LeaseManager.LeaseStatus::lease)
+          .isNotNull();
+      runExpiry(500);
+    }
+
+    assertThat(leader.getView().getRowCount()).isEqualTo(8);
   }
 
   private void putLargeRows(Expiry expiry) {
