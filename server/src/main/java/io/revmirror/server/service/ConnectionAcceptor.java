@@ -64,19 +64,20 @@ public final class ConnectionAcceptor {
     if (revocation != null) {
       return revocation;
     }
-    String versionRemedy = findVersionRemedy(hello, store.getRaft().getMinPeerVersion());
-    if (versionRemedy != null) {
-      return new Failure(
-          ErrorCode.UNSUPPORTED_VERSION,
-          "node %d does not support protocol version %d of %s; %s"
-              .formatted(nodeId, hello.version(), hello.describeRelease(), versionRemedy));
-    }
+    // Precedes the version check: a node of any release needs this code to search for a successor.
     if ((hello.clusterId() != null || hello.kind() == Hello.Kind.PEER)
         && !store.getClusterId().equals(hello.clusterId())) {
       return new Failure(
           ErrorCode.CLUSTER_MISMATCH,
           "node %d belongs to cluster %s, not %s"
               .formatted(nodeId, store.getClusterId(), hello.clusterId()));
+    }
+    String versionRemedy = findVersionRemedy(hello, store.getRaft().getMinPeerVersion());
+    if (versionRemedy != null) {
+      return new Failure(
+          ErrorCode.UNSUPPORTED_VERSION,
+          "node %d does not support protocol version %d of %s; %s"
+              .formatted(nodeId, hello.version(), hello.describeRelease(), versionRemedy));
     }
     return switch (hello.kind()) {
       case CLIENT -> null;

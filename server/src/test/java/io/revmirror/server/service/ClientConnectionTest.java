@@ -79,6 +79,17 @@ class ClientConnectionTest {
     assertRefused(Hello.forPeer(clusterId, 1), ErrorCode.INVALID_REQUEST);
   }
 
+  /** Only {@code CLUSTER_MISMATCH} makes an absent node search for its cluster's successor. */
+  @Test
+  void checksTheClusterIdBeforeTheVersion() {
+    UUID clusterId = cluster.getNode(1).getStatus().join().clusterId();
+    int version = Hello.PEER_PROTOCOL_VERSION - 2;
+    assertRefused(
+        new Hello(version, Hello.Kind.PEER, clusterId, 2, ""), ErrorCode.UNSUPPORTED_VERSION);
+    assertRefused(
+        new Hello(version, Hello.Kind.PEER, UUID.randomUUID(), 2, ""), ErrorCode.CLUSTER_MISMATCH);
+  }
+
   @Test
   void refusesMessagesThatAreNotRequests() {
     assertThat(client.getErrorCode(new RaftPayload(new byte[] {6, 99})))
