@@ -13,3 +13,9 @@ Stopping for any such cluster was rejected: a sole voter of an *earlier* recover
 **Limit.** If the clocks of the second recovery are behind the first, the order is wrong, unless `--above-revision` was passed.
 
 **Tests.** `RecoverCommandTest.absentMajorityOfAnEarlierRecoveryOfTheSameDiskStops`, and `nodeOfAnEarlierRecoveryStopsNoLaterOne` for the other order.
+
+**Regression.** A model found that a sole voter of the *earlier* recovery stopped a voter of the later one for good, if that voter had entered its cluster but lacked the founding entries.
+Its recovery record named the shared predecessor, while its log still ended below the skip. Now a node compares revisions only once its log has reached the term of its recovery's plan,
+and takes its predecessors only from its log and its applied state. Until then it cannot lead, so it need not stop.
+Test: `RecoverCommandTest.nodeOfAnEarlierRecoveryStopsNoVoterThatLacksTheFoundingEntries`.
+Not covered: a node that joined empty has no plan, so while it copies a log with two recoveries it compares the revisions of the first.

@@ -90,10 +90,7 @@ final class SuccessorSearch {
   }
 
   private void leaveIfLaterSibling(RecoveryStatus peer) {
-    NodeStorage storage = driver.getStorage();
-    long lastRevision =
-        Math.max(storage.getFeed().getRevision(), storage.getLogIndex().getLastRevision());
-    if (peer.predecessorIds().isEmpty() || peer.committedRevision() <= lastRevision) {
+    if (peer.predecessorIds().isEmpty() || !hasHigherRevision(peer)) {
       return;
     }
     if (loggedHistory == null || loggedHistory.isCompletedExceptionally()) {
@@ -103,19 +100,30 @@ final class SuccessorSearch {
         loggedHistory,
         context.coreLoop(),
         history -> {
+          // The recovery record is no source: it names a predecessor before the log has the skip.
           List<UUID> predecessorIds =
               Stream.of(
                       history.predecessorIds(),
-                      driver.getReplica().getState().getHistory().predecessorIds(),
-                      storage.getDirectory().getRecovery().predecessorIds())
+                      driver.getReplica().getState().getHistory().predecessorIds())
                   .flatMap(List::stream)
                   .toList();
-          if (!predecessorIds.contains(peer.clusterId())
+          if (hasHigherRevision(peer)
+              && !predecessorIds.contains(peer.clusterId())
               && !Collections.disjoint(predecessorIds, peer.predecessorIds())) {
             leaveCluster(peer);
           }
         },
         exception -> LOGGER.debug("Could not read the log: {}", exception.toString()));
+  }
+
+  /** Returns false while the log lacks the founding entries, which skip to this cluster's range. */
+  private boolean hasHigherRevision(RecoveryStatus peer) {
+    NodeStorage storage = driver.getStorage();
+    long lastRevision =
+        Math.max(storage.getFeed().getRevision(), storage.getLogIndex().getLastRevision());
+    long minLogTerm = storage.getDirectory().getRecovery().getMinLogTerm();
+    return driver.getRaft().getLastPosition().term() >= minLogTerm
+        && peer.committedRevision() > lastRevision;
   }
 
   private void scheduleRetry(Endpoint endpoint) {

@@ -366,6 +366,41 @@ class RecoverCommandTest extends RecoveryFixture {
     assertThat(List.of(2, 3, 4, 5)).allMatch(id -> fleet.getNode(id).isReady());
   }
 
+  @Test
+  void nodeOfAnEarlierRecoveryStopsNoVoterThatLacksTheFoundingEntries() throws IOException {
+    nodeIds.forEach(id -> fleet.getNodeMachine(id).killProcess());
+    startNodes(List.of(1));
+    waitForResult(startRecovery(admin, List.of(2, 3, 4, 5)));
+    fleet.getNodeMachine(1).killProcess();
+    List<Integer> laterIds = List.of(2, 3);
+    List<Integer> absentIds = List.of(1, 4, 5);
+    startNodes(laterIds);
+    int sourceId =
+        waitForResult(admin.previewRecovery(RecoveryOptions.ofAbsentIds(absentIds)))
+            .plan()
+            .sourceId();
+    int laggingId = sourceId == 2 ? 3 : 2;
+    Machine adminMachine = runUntilRequestsSent(1, absentIds);
+    assertThat(
+            fleet.scheduler.runUntil(
+                () -> laterIds.stream().allMatch(this::hasRecoveryRecord), TIMEOUT.toNanos()))
+        .isTrue();
+    adminMachine.killProcess();
+    laterIds.forEach(id -> fleet.getNodeMachine(id).killProcess());
+
+    startNodes(List.of(1));
+    startNodes(List.of(laggingId));
+
+    assertThat(fleet.getNode(1).isLeader()).isTrue();
+    assertThat(fleet.getNode(laggingId).getTermination()).isNotDone();
+    startNodes(List.of(sourceId));
+    assertThat(laterIds).allMatch(id -> fleet.getNode(id).isReady());
+  }
+
+  private boolean hasRecoveryRecord(int nodeId) {
+    return fleet.getNodeMachine(nodeId).getDisk().listFiles().contains(Path.of("/data/recovery"));
+  }
+
   /** Node 2 has lost its checkpoint, but still has the record of a compaction at a high index. */
   @Test
   void compactionOfALostHistoryHidesNoLaterOne() throws IOException {
