@@ -195,6 +195,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-absent-delete-refused-at-disk-quota](bug-absent-delete-refused-at-disk-quota.md): At the disk quota without headroom, a delete that found no row was refused
 - [bug-absent-majority-elects-leader](bug-absent-majority-elects-leader.md): Absent nodes that are a majority can elect a leader of the old cluster after a `recover`. Open.
 - [bug-absent-nodes-of-earlier-recovery](bug-absent-nodes-of-earlier-recovery.md): Absent nodes of an earlier recovery served its rows.
+- [bug-absent-nodes-of-previous-release](bug-absent-nodes-of-previous-release.md): Absent nodes of 0.6.0 kept serving after a recovery.
 - [bug-admin-calls-sent-once](bug-admin-calls-sent-once.md): `vouch` and `verify` failed when a connection closed, and a repeated `member replace` failed after it had taken effect.
 - [bug-allowances-without-prefix-share](bug-allowances-without-prefix-share.md): One prefix could take two allowances of a full store, and so block a revocation.
 - [bug-array-product-stalls-leader](bug-array-product-stalls-leader.md): Small rows with several indexed arrays stalled the consensus thread and caused repeated leader changes.
@@ -320,6 +321,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-killed-import-writes-after-deletion](bug-killed-import-writes-after-deletion.md): A killed import wrote grants after their prefix deletion and its barrier had succeeded.
 - [bug-killed-restore](bug-killed-restore.md): A killed `restore` could not be repeated, and a node started on its directory without the data.
 - [bug-large-entry-elections](bug-large-entry-elections.md): Open: a large entry causes elections if it takes longer than the election timeout to reach a majority.
+- [bug-large-leases-delay-lock](bug-large-leases-delay-lock.md): Large leases delayed the expiry of a lock.
 - [bug-large-row-cannot-be-deleted](bug-large-row-cannot-be-deleted.md): A row with over 8 MiB of index entries could not be deleted, and delayed other expiries.
 - [bug-largest-catalog-blocks-snapshots](bug-largest-catalog-blocks-snapshots.md): The largest permitted catalog made every snapshot download fail.
 - [bug-late-admin-requests](bug-late-admin-requests.md): A delayed `identity reinstate` undid a later revocation, and a vouch outlasted the command that sent it.
@@ -378,6 +380,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-renumbering-merges-revisions](bug-renumbering-merges-revisions.md): Three clients held one lock after a `recover` that lost nothing.
 - [bug-repeated-increments-too-large](bug-repeated-increments-too-large.md): Open: a transaction with 1,100 increments of one 15 KB row fails with `COMMIT_TOO_LARGE`.
 - [bug-replica-never-gets-manifest](bug-replica-never-gets-manifest.md): A download on a slow link never received its manifest.
+- [bug-replica-seems-distant](bug-replica-seems-distant.md): A near replica seemed distant to mirrors that started together.
 - [bug-resolve-inside-body](bug-resolve-inside-body.md): `resolveCommit` and `waitForPropagation` worked inside a transaction body.
 - [bug-restarted-mirror-serves-deleted-row](bug-restarted-mirror-serves-deleted-row.md): A restarted mirror served a row whose deletion was in its cache.
 - [bug-restore-confirms-omitted-revision](bug-restore-confirms-omitted-revision.md): After a restore, a barrier or minimum revision confirmed a commit that the backup lacked.
