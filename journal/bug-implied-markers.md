@@ -24,6 +24,10 @@ Found by a model that tested the first version of [implied members](implied-memb
 It acts only if the previous row has a marker and the new value is compact JSON, and it adds only those spaces. An older client that puts such a value as text reads it back with the spaces.
 The log holds the result, so no format changes. The first version gave a changed object no markers if an equal twin of it stayed in the array; the property test found that.
 
+A model then found four faults in it. A guest that was activated while an employee was removed inherited the employee's marker on `"active":true`, so removing the inactive guest deleted the active one.
+A changed object now gets no marker for a member whose marked values differ between the objects at its path. A put of exactly 1 MiB was refused, a huge exponent threw, and escapes in names were rewritten;
+each of those values is now stored as it was put, without markers. Still open: an older client that replaces an element by one of another subtype, while no other element shows that subtype's default.
+
 ## Cost
 
 In one run of `CodecCost` on 4 cores of a busy machine, a record with two omitted members took 6.5 instead of 5.7 µs to replace and 9.7 instead of 7.9 µs to merge.

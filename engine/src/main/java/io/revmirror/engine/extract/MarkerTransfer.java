@@ -1,9 +1,14 @@
 package io.revmirror.engine.extract;
 
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.core.JsonToken;
 import io.revmirror.engine.extract.JsonTree.JsonArray;
 import io.revmirror.engine.extract.JsonTree.JsonObject;
 import io.revmirror.engine.extract.JsonTree.Scalar;
+import io.revmirror.engine.model.Limits;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -14,8 +19,9 @@ import java.util.Set;
 /**
  * Restores the {@link ImpliedMarker}s that the merge of a client before 0.7.0 drops from a row. An
  * unchanged object keeps its markers. A member of another object is marked if it was marked, with
- * the same value, in every changed or removed object at that path. Array indexes are no part of a
- * path. It takes linear time.
+ * the same value, in every changed or removed object at that path, and with no other value in any
+ * object there: subtypes can have different defaults. Array indexes are no part of a path. It takes
+ * linear time.
  */
 public final class MarkerTransfer {
   /** An object of a document. Equal paths and equal values have equal ids. */
@@ -40,14 +46,20 @@ public final class MarkerTransfer {
     return false;
   }
 
-  /** Returns {@code value} itself if it gets no marker, or if either argument is not JSON. */
+  /**
+   * Returns {@code value} itself if it gets no marker, if either argument is not JSON, or if the
+   * result would be too large or differ in more than its markers.
+   */
   public static byte[] restoreMarkers(byte[] previous, byte[] value) {
     try {
       JsonTree updated = JsonTree.parseDocument(value);
-      return new MarkerTransfer().markMembers(JsonTree.parseDocument(previous), updated)
-          ? updated.encodeDocument()
-          : value;
-    } catch (InvalidValueException _) {
+      if (!Arrays.equals(updated.encodeDocument(), value)
+          || !new MarkerTransfer().markMembers(JsonTree.parseDocument(previous), updated)) {
+        return value;
+      }
+      byte[] marked = updated.encodeDocument();
+      return marked.length <= Limits.MAX_VALUE_BYTES ? marked : value;
+    } catch (InvalidValueException | NumberFormatException _) {
       return value;
     }
   }
@@ -80,9 +92,16 @@ public final class MarkerTransfer {
     updatedObjects.forEach(object -> removedCountsById.merge(object.getId(), -1, Integer::sum));
 
     Map<String, Boolean> isMarkedByKey = new HashMap<>();
+    Map<String, Set<Integer>> defaultIdsByMember = new HashMap<>();
     for (Occurrence occurrence : previousObjects) {
       for (String name : occurrence.object().members().keySet()) {
         boolean isMarked = !occurrence.object().requiredNames().contains(name);
+        JsonTree member = requireNonNull(occurrence.object().members().get(name));
+        if (isMarked && member.getToken() != JsonToken.VALUE_NULL) {
+          defaultIdsByMember
+              .computeIfAbsent(occurrence.pathId() + ":" + name, _ -> new HashSet<>())
+              .add(idsByValue.get(member));
+        }
         isMarkedByKey.merge(
             buildMemberKey(occurrence, name, /* isUnchanged= */ true),
             isMarked,
@@ -105,7 +124,12 @@ public final class MarkerTransfer {
               .removeIf(
                   name ->
                       isMarkedByKey.getOrDefault(
-                          buildMemberKey(occurrence, name, isUnchanged), false));
+                              buildMemberKey(occurrence, name, isUnchanged), false)
+                          && (isUnchanged
+                              || defaultIdsByMember
+                                      .getOrDefault(occurrence.pathId() + ":" + name, Set.of())
+                                      .size()
+                                  == 1));
     }
     return hasMarker;
   }
