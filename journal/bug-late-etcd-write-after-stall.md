@@ -33,3 +33,6 @@ The refusal needs a user agent of the three tested libraries, and at most 250 Ki
 For these, a stalled network and a client that reads only during calls give the same frames at the same times, and a refusal would fail that client's writes.
 
 **Tests.** `EtcdStalledWriteTest` and `WriteGateTest`, whose `delayedWriteThatCannotBeRepeatedExpiresWithItsClient` is an expected failure.
+
+Open: a model sent 120 puts of 200 KB on one grpc-java channel during a stall of 4.5 s, and 37 failed with `UNAVAILABLE`, unapplied. The node checks the size of each request,
+but the library repeats only 16 MiB for each channel. 0.6.0 saved them all.

@@ -10,3 +10,5 @@ The status request's check was rejected untried: its timeout of 1 s would make a
 **Cost.** While the log does not grow, each probe writes and deletes a file. A stall shows after 5 s and up to two probe periods.
 
 **Tests.** `SyncProbeTest.pollReportsAStallButNotASlowSync` and `MonitoringServerTest.nodeWhoseDiskRefusesWritesIsHealthyButNotReady`.
+
+Open: a model filled the disks of all three nodes with another file, and every `/readyz` gave 503 while reads and deletes worked. `SyncProbe` creates a file, and takes a lack of space for a failed disk.
