@@ -208,6 +208,29 @@ class RevealedRevisionTest {
   }
 
   @Test
+  void droppedKeyspaceOfAMirrorRaisesTheMinimumRevision() {
+    otherProcess.createKeyspace("temporary/");
+    try (Mirror mirror = connectPartialMirror("temporary/")) {
+      long dropRevision = otherProcess.dropKeyspace("temporary/").revision();
+
+      assertFailsWith(ErrorCode.KEYSPACE_NOT_FOUND, () -> mirror.readFresh(_ -> 0));
+      assertThat(getMinReadRevision(floor)).isGreaterThanOrEqualTo(dropRevision);
+      assertFailsWith(ErrorCode.STALE, () -> mirror.read(_ -> 0));
+
+      commitInOtherProcess();
+      assertFailsWith(ErrorCode.KEYSPACE_NOT_FOUND, () -> mirror.readFresh(_ -> 0));
+      assertThat(getMinReadRevision(floor)).isEqualTo(latestRevision);
+    }
+  }
+
+  @Test
+  void unknownKeyspaceOfAMirrorRaisesTheMinimumRevision() {
+    commitInOtherProcess();
+    assertFailsWith(ErrorCode.KEYSPACE_NOT_FOUND, () -> connectPartialMirror("absent/"));
+    assertThat(getMinReadRevision(floor)).isEqualTo(latestRevision);
+  }
+
+  @Test
   void statisticsOfAMirrorRaiseTheMinimumRevision() {
     commitInOtherProcess();
     try (Mirror mirror = connectPartialMirror()) {
@@ -252,10 +275,14 @@ class RevealedRevisionTest {
   }
 
   private Mirror connectPartialMirror() {
+    return connectPartialMirror("acl/");
+  }
+
+  private Mirror connectPartialMirror(String keyspace) {
     return fixture
         .configureBuilder(Mirror.builder())
         .revisionFloor(floor)
-        .keyspaces("acl/")
+        .keyspaces(keyspace)
         .connect();
   }
 

@@ -194,7 +194,7 @@ final class FeedSubscriber implements Subscriber {
   }
 
   @Override
-  public void onProbeFailed(long sequence, RpcException cause) {
+  public void onProbeFailed(long sequence, RpcException cause, long failureRevision) {
     if (cause.getCode() == ErrorCode.KEYSPACE_NOT_FOUND) {
       endFeed(Failures.fromRpc(cause));
     }

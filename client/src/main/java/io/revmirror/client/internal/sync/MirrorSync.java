@@ -238,23 +238,35 @@ public final class MirrorSync implements Replica.Observer, Subscriber, StreamedO
   }
 
   @Override
-  public void onProbeFailed(long sequence, RpcException cause) {
+  public void onProbeFailed(long sequence, RpcException cause, long failureRevision) {
     if (cause.getCode() == ErrorCode.KEYSPACE_NOT_FOUND) {
-      onKeyspaceMissing(sequence, cause);
+      onKeyspaceMissing(sequence, cause, failureRevision);
     } else if (cause.getCode() == ErrorCode.NOT_READY && !getScope().isAll()) {
       waiters.setSyncProblem(String.valueOf(cause.getMessage()));
     }
   }
 
-  /** Only a probe can show this, because the node answers it after a quorum read. */
-  private void onKeyspaceMissing(long sequence, RpcException cause) {
-    if (!isScopeRefused && replica.hasServed()) {
-      LOGGER.warn("The mirror stops following the store: {}", cause.getMessage());
+  /**
+   * Only a probe can show this, because the node answers it after a quorum read. The application
+   * learns it from the message of any refused read, and anew from each fresh one (P5). Other probes
+   * raise no minimum, which would delay the other mirrors of the process.
+   */
+  private void onKeyspaceMissing(long sequence, RpcException cause, long failureRevision) {
+    if (!isScopeRefused) {
+      cluster.raiseMinReadRevision(failureRevision);
+      if (replica.hasServed()) {
+        LOGGER.warn("The mirror stops following the store: {}", cause.getMessage());
+      }
     }
     isScopeRefused = true;
     subscription.disconnect();
     waiters.setSyncProblem(String.valueOf(cause.getMessage()));
-    waiters.failFreshnessWaiters(sequence, () -> Failures.fromRpc(cause));
+    waiters.failFreshnessWaiters(
+        sequence,
+        () -> {
+          cluster.raiseMinReadRevision(failureRevision);
+          return Failures.fromRpc(cause);
+        });
   }
 
   @Override

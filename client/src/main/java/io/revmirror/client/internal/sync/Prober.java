@@ -103,7 +103,8 @@ final class Prober {
           } else if (failure instanceof RpcException refusal
               && sequence > lastAnsweredSequence
               && cluster.isCurrent(connection)) {
-            subscriber.onProbeFailed(sequence, refusal);
+            subscriber.onProbeFailed(
+                sequence, refusal, cluster.recordFailureRevision(connection, refusal));
           }
         });
   }

@@ -55,8 +55,12 @@ interface Subscriber {
   /** Receives the first answer to a probe, unless a later probe has been answered. */
   void onProbeAnswered(RpcConnection connection, AnsweredProbe probe);
 
-  /** The probe of {@code sequence} has failed, and no later one has been answered. */
-  void onProbeFailed(long sequence, RpcException cause);
+  /**
+   * The probe of {@code sequence} has failed, and no later one has been answered.
+   *
+   * @param failureRevision the revision that {@code cause} reflects, or 0. The process has seen it.
+   */
+  void onProbeFailed(long sequence, RpcException cause, long failureRevision);
 
   /** No reachable node can continue after {@link #getRevision}. */
   void onHistoryUnavailable(RpcException cause);

@@ -137,7 +137,7 @@ class SubscriptionTest implements Subscriber {
   }
 
   @Override
-  public void onProbeFailed(long sequence, RpcException cause) {}
+  public void onProbeFailed(long sequence, RpcException cause, long failureRevision) {}
 
   @Override
   public long getRevision() {
