@@ -32,7 +32,7 @@ With a tail of a million imported rows in 6,370 commits, which needs two scans, 
 Those runs alternated, with two nodes and the command on 4 cores of a machine with a load average of 33 to 45.
 
 **Limits.** The rows of a commit that no longer fits 8 MiB get two consecutive mod revisions. 0.5.0 accepted commits after a `vouch` before it renumbered, so the rows of such a tail keep their order but follow those commits.
-The Java API and unsorted ranges can read the state between two batches of a renumbering above 512 KiB.
+Reads between two batches of a renumbering have [their own rule](bug-read-inside-renumbering.md).
 
 **Tests.** `RecoveredTailTest.renumberingKeepsTheOrderOfRevisionsAcrossACrash`, `EtcdAmbiguousRevisionTest.queueKeepsItsOrderAndRefusesAnOldBound`, `RevisionOrderTest`, `RestoredRangesTest`,
 and `TailRowsTest`, which interrupts the renumbering by new leaders and recoveries at random. The checker of recorded histories now requires the exact create revision.

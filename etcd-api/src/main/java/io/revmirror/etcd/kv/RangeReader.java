@@ -31,7 +31,7 @@ final class RangeReader {
   private final long limit;
   private final boolean isKeyOrder;
   private final EncodedRows selectedRows;
-  private final Consumer<StoredRow> rowCheck;
+  private final List<SkippedRange> skippedRanges;
 
   private byte[] lastSelectedKey = {};
   private long nextSortBytes = MIN_SORT_INTERVAL_BYTES;
@@ -45,7 +45,7 @@ final class RangeReader {
       boolean chargesScannedRows,
       ToLongFunction<StoredRow> leaseIds,
       List<SkippedRange> skippedRanges) {
-    rowCheck = RevisionOrder.createRowCheck(request, skippedRanges);
+    this.skippedRanges = skippedRanges;
     this.request = request;
     this.memory = memory;
     this.chargesScannedRows = chargesScannedRows;
@@ -60,8 +60,16 @@ final class RangeReader {
    */
   ByteString readRange(RowReader rows, @Nullable PageCounts pageCounts) {
     KeyRange range = EtcdMessages.toKeyRange(request.getKey(), request.getRangeEnd());
+    Consumer<StoredRow> rowCheck =
+        RevisionOrder.createRowCheck(request, rows.getRevision(), skippedRanges);
     if (!request.getCountOnly()) {
-      rows.scanRows(range, isKeyOrder && isDescending(), this::visitRow);
+      rows.scanRows(
+          range,
+          isKeyOrder && isDescending(),
+          row -> {
+            rowCheck.accept(row);
+            return visitRow(row);
+          });
     }
     if (!isKeyOrder) {
       selectedRows.sortRows(limit, true);
@@ -94,7 +102,6 @@ final class RangeReader {
   }
 
   private boolean visitRow(StoredRow row) {
-    rowCheck.accept(row);
     scannedRowCount++;
     if (chargesScannedRows) {
       boolean hasValue = !request.getKeysOnly() || request.getSortTarget() == SortTarget.VALUE;

@@ -18,7 +18,8 @@ final class RevisionOrder {
   private RevisionOrder() {}
 
   /** Checks the bounds of {@code request}, and returns the check for each row that it scans. */
-  static Consumer<StoredRow> createRowCheck(RangeRequest request, List<SkippedRange> ranges) {
+  static Consumer<StoredRow> createRowCheck(
+      RangeRequest request, long viewRevision, List<SkippedRange> ranges) {
     requireCurrentBound(request.getMaxCreateRevision(), ranges);
     requireCurrentBound(request.getMaxModRevision(), ranges);
     boolean comparesRevisions =
@@ -28,15 +29,21 @@ final class RevisionOrder {
             || request.getMaxCreateRevision() != 0
             || request.getMinModRevision() != 0
             || request.getMaxModRevision() != 0;
-    if (!comparesRevisions || ranges.isEmpty()) {
+    if (ranges.isEmpty()) {
       return _ -> {};
     }
-    // The leader renumbers such a row before it accepts commits, so the caller may retry.
-    return row ->
-        EtcdErrors.requireCondition(
-            !SkippedRange.requiresRenumbering(row.modRevision(), ranges)
-                && !SkippedRange.requiresRenumbering(row.createRevision(), ranges),
-            EtcdErrors.NO_LEADER);
+    // Any other range is refused only between two batches, since its client may compare the rows.
+    long comparedRevision = comparesRevisions ? Long.MAX_VALUE : viewRevision;
+    return row -> {
+      if (SkippedRange.isPartlyRenumbered(row.modRevision(), comparedRevision, ranges)
+          || SkippedRange.isPartlyRenumbered(row.createRevision(), comparedRevision, ranges)) {
+        // The leader renumbers the row before it accepts commits, so a retry passes unless it
+        // names the same revision.
+        EtcdErrors.requireCondition(request.getRevision() > 0, EtcdErrors.NO_LEADER);
+        throw new CommitException(
+            ErrorCode.COMPACTED, "revision " + viewRevision + " precedes the end of a renumbering");
+      }
+    };
   }
 
   /** A waiter that asks for the keys before its old revision would miss the renumbered holder. */

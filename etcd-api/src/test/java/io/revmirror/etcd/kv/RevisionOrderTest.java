@@ -40,8 +40,22 @@ class RevisionOrderTest {
     }
   }
 
+  @Test
+  void unsortedRangeIsRefusedInsideTheRenumbering() {
+    RangeRequest current = RangeRequest.getDefaultInstance();
+    RangeRequest past = RangeRequest.newBuilder().setRevision(101).build();
+
+    assertThatThrownBy(() -> checkRow(current, 12, 101)).hasMessageContaining("no leader");
+    assertThatThrownBy(() -> checkRow(past, 12, 101)).hasMessageContaining("renumbering");
+    assertThatCode(() -> checkRow(current, 101, 101)).doesNotThrowAnyException();
+  }
+
   private static void checkRow(RangeRequest request, long revision) {
-    RevisionOrder.createRowCheck(request, RANGES)
+    checkRow(request, revision, RANGES.getFirst().beforeRevision());
+  }
+
+  private static void checkRow(RangeRequest request, long revision, long viewRevision) {
+    RevisionOrder.createRowCheck(request, viewRevision, RANGES)
         .accept(new StoredRow(new byte[1], new byte[0], revision, revision, 1));
   }
 }

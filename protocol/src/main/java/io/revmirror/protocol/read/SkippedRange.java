@@ -134,6 +134,20 @@ public record SkippedRange(long afterRevision, long beforeRevision, Tail tail) {
     return isInTail(revision, ranges, SkippedRange::hasRenumberedTail);
   }
 
+  /**
+   * Returns whether {@code rowRevision} {@link #requiresRenumbering}, and other rows of its tail
+   * may already have their new revisions at {@code viewRevision}.
+   */
+  public static boolean isPartlyRenumbered(
+      long rowRevision, long viewRevision, List<SkippedRange> ranges) {
+    // The first test allocates nothing, and fails for almost every row.
+    return requiresRenumbering(rowRevision, ranges)
+        && isInTail(
+            rowRevision,
+            ranges,
+            range -> range.hasRenumberedTail() && range.beforeRevision < viewRevision);
+  }
+
   /** Returns whether {@code revision} is in a tail that a {@code vouch} of 0.5.0 may have left. */
   public static boolean isInVouchedTail(long revision, List<SkippedRange> ranges) {
     return isInTail(

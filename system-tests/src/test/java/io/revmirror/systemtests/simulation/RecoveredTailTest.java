@@ -9,6 +9,7 @@ import io.revmirror.client.Client;
 import io.revmirror.client.CommitResult;
 import io.revmirror.client.Mirror;
 import io.revmirror.client.OutcomeUnknownException;
+import io.revmirror.client.Query;
 import io.revmirror.client.Row;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.TransactionOptions;
@@ -21,6 +22,7 @@ import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.TransactionId;
+import io.revmirror.protocol.ErrorCode;
 import io.revmirror.server.quota.Quotas;
 import io.revmirror.server.service.StoreService;
 import io.revmirror.testkit.Machine;
@@ -28,7 +30,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -279,6 +284,65 @@ class RecoveredTailTest extends RecoveryFixture {
             oldRevisions.stream()
                 .map(old -> old > committedRevision ? firstRevision + old - committedRevision : old)
                 .toList());
+  }
+
+  /** The nodes report about 600 KB of free space, so the renumbering stops at the large row. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readInsideARenumberingReturnsNoRevisionsOfTheTail(boolean usesMirror) throws IOException {
+    runTask(() -> writer.put(ROWS, "queue/holder", "small"));
+    runTask(() -> writer.put(ROWS, "queue/waiter", "x".repeat(1_000_000)));
+    Random random = new Random(1);
+    for (String key : List.of("rows/1", "rows/2", "rows/3", "rows/4")) {
+      byte[] incompressibleValue = new byte[1_000_000];
+      random.nextBytes(incompressibleValue);
+      runTask(() -> writer.put(ROWS.toRawKey(key), incompressibleValue));
+    }
+    nodeIds.forEach(id -> fleet.getNodeMachine(id).losePower());
+    fleet.getNodeMachine(leaderId).getDisk().delete(Path.of("/data/commit-hint"));
+    followerIds.forEach(this::wipeDisk);
+    AtomicReference<Quotas> quotas =
+        new AtomicReference<>(new Quotas(Quotas.UNLIMITED_BYTES, Quotas.UNLIMITED_BYTES, 1));
+    for (int nodeId : nodeIds) {
+      fleet.startNode(nodeId, _ -> quotas.get());
+    }
+    fleet.runInterval(3);
+    CompletableFuture<RecoveryReport> recovery = startRecovery(admin, List.of());
+    long skipRevision = waitForRenumberedCommits(0);
+    fleet.runInterval(5);
+    quotas.set(new Quotas(Quotas.UNLIMITED_BYTES, Quotas.UNLIMITED_BYTES, 1_880_000));
+    fleet.runInterval(5);
+    assertThat(recovery).isNotDone();
+    Client reader =
+        usesMirror
+            ? runTask(() -> fleet.configureBuilder(Mirror.builder(), process).connect())
+            : connectClient();
+    Query<String> queue = ROWS.selectPrefix("queue/");
+
+    assertThat(runTask(() -> reader.read(view -> view.getRow(ROWS, "queue/holder"))).value())
+        .hasValueSatisfying(row -> assertThat(row.createRevision()).isGreaterThan(skipRevision));
+    for (Function<View, ?> read :
+        List.<Function<View, ?>>of(
+            view -> view.getRow(ROWS, "queue/waiter"),
+            view -> view.getRow(ROWS.toRawKey("queue/waiter")),
+            view -> view.find(queue),
+            view -> view.findPage(queue),
+            view -> {
+              view.forEach(queue, _ -> {});
+              return 0;
+            })) {
+      assertRefused(ErrorCode.NOT_READY, "renumber", () -> reader.read(read));
+      assertRefused(ErrorCode.NOT_READY, "renumber", () -> reader.transact(read::apply));
+    }
+    assertThat(runTask(() -> reader.read(view -> view.get(ROWS, "queue/waiter"))).value())
+        .isPresent();
+
+    quotas.set(Quotas.UNLIMITED);
+    waitForResult(recovery);
+    assertThat(runTask(() -> reader.readFresh(view -> view.find(queue))).value())
+        .map(Row::createRevision)
+        .hasSize(2)
+        .isSorted();
   }
 
   /** Returns the revision to which the source has skipped. */

@@ -46,13 +46,13 @@ class DefaultView implements View {
   @Override
   public final Optional<Row<byte[]>> getRow(byte[] key) {
     return Optional.ofNullable(getSource().getRow(key.clone()))
-        .map(row -> DefaultTable.from(Table.RAW).decodeRow(row, source));
+        .map(row -> decodeRow(DefaultTable.from(Table.RAW), row));
   }
 
   @Override
   public final <T> Optional<Row<T>> getRow(Table<T> table, String key) {
     return Optional.ofNullable(getSource().getRow(table.toRawKey(key)))
-        .map(row -> DefaultTable.from(table).decodeRow(row, source));
+        .map(row -> decodeRow(DefaultTable.from(table), row));
   }
 
   @Override
@@ -89,7 +89,7 @@ class DefaultView implements View {
         scanPage(
             DefaultQuery.from(query),
             /* keysOnly= */ false,
-            row -> rows.add(getTable(query).decodeRow(row, source))));
+            row -> rows.add(decodeRow(getTable(query), row))));
   }
 
   @Override
@@ -120,7 +120,7 @@ class DefaultView implements View {
         DefaultQuery.from(query),
         /* keysOnly= */ false,
         (_, row) -> {
-          action.accept(getTable(query).decodeRow(row, source));
+          action.accept(decodeRow(getTable(query), row));
           return true;
         });
   }
@@ -150,6 +150,11 @@ class DefaultView implements View {
   RowSource getSource() {
     TransactionScope.requireReadable(this);
     return source;
+  }
+
+  private <T> Row<T> decodeRow(DefaultTable<T> table, StoredRow row) {
+    source.requireOrderedRevisions(row.createRevision(), row.modRevision());
+    return table.decodeRow(row, source);
   }
 
   private <T> Optional<T> getValue(Table<T> table, byte[] rawKey) {

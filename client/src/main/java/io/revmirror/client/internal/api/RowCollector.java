@@ -1,7 +1,7 @@
 package io.revmirror.client.internal.api;
 
 import io.revmirror.client.Row;
-import io.revmirror.client.internal.codec.CatalogSource;
+import io.revmirror.client.internal.read.RowSource;
 import io.revmirror.engine.IndexEntryVisitor;
 import io.revmirror.engine.model.StoredRow;
 import java.util.ArrayList;
@@ -10,11 +10,11 @@ import java.util.List;
 /** Decodes the members of a scan into a list, and allocates nothing else. */
 final class RowCollector<T> implements IndexEntryVisitor {
   private final DefaultTable<T> table;
-  private final CatalogSource indexes;
+  private final RowSource source;
   private final ArrayList<Row<T>> rows = new ArrayList<>(0);
 
-  RowCollector(DefaultTable<T> table, CatalogSource indexes) {
-    this.indexes = indexes;
+  RowCollector(DefaultTable<T> table, RowSource source) {
+    this.source = source;
     this.table = table;
   }
 
@@ -34,7 +34,8 @@ final class RowCollector<T> implements IndexEntryVisitor {
 
   @Override
   public boolean visitEntry(byte[] indexKey, StoredRow row) {
-    return rows.add(table.decodeRow(row, indexes));
+    return visitFields(
+        indexKey, row.key(), row.value(), row.createRevision(), row.modRevision(), row.version());
   }
 
   @Override
@@ -45,11 +46,12 @@ final class RowCollector<T> implements IndexEntryVisitor {
       long createRevision,
       long modRevision,
       long version) {
+    source.requireOrderedRevisions(createRevision, modRevision);
     return rows.add(
         new Row<>(
             table,
             key,
-            table.decodeValue(key, value, indexes),
+            table.decodeValue(key, value, source),
             createRevision,
             modRevision,
             version));

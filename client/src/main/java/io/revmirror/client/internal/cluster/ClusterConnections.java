@@ -213,6 +213,18 @@ public final class ClusterConnections {
     }
   }
 
+  /** Throws if a renumbering at {@code viewRevision} has yet to reach this row. Thread-safe. */
+  public void requireOrderedRevisions(long createRevision, long modRevision, long viewRevision) {
+    List<SkippedRange> ranges = getHistory().skippedRanges();
+    if (SkippedRange.isPartlyRenumbered(modRevision, viewRevision, ranges)
+        || SkippedRange.isPartlyRenumbered(createRevision, viewRevision, ranges)) {
+      throw Failures.fromCode(
+          ErrorCode.NOT_READY,
+          "at revision %d, a recovery has yet to renumber the row with modRevision %d"
+              .formatted(viewRevision, modRevision));
+    }
+  }
+
   /**
    * Returns the failure of all operations while the only reachable leader contradicts or lacks what
    * this process has seen, else null. Thread-safe.

@@ -45,6 +45,11 @@ public final class ScopedView implements SourceView {
   }
 
   @Override
+  public void requireOrderedRevisions(long createRevision, long modRevision) {
+    view.requireOrderedRevisions(createRevision, modRevision);
+  }
+
+  @Override
   public @Nullable StoredRow getRow(byte[] key) {
     scopeCheck.requireKey(key);
     return view.getRow(key);

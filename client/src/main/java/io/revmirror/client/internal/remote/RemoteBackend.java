@@ -83,6 +83,10 @@ public final class RemoteBackend implements ReadBackend {
     }
   }
 
+  void requireOrderedRevisions(long createRevision, long modRevision, long viewRevision) {
+    cluster.requireOrderedRevisions(createRevision, modRevision, viewRevision);
+  }
+
   /** Receives the revision of a view before any of its data is returned. */
   void acceptRevision(long revision, long minRevision, long requestedRevision) {
     raiseMinReadRevision(revision);

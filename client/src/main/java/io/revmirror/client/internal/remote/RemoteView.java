@@ -116,6 +116,11 @@ final class RemoteView implements SourceView {
   }
 
   @Override
+  public void requireOrderedRevisions(long createRevision, long modRevision) {
+    backend.requireOrderedRevisions(createRevision, modRevision, revision);
+  }
+
+  @Override
   public @Nullable StoredRow getRow(byte[] key) {
     requireOpen();
     ByteBuffer wrappedKey = ByteBuffer.wrap(key);

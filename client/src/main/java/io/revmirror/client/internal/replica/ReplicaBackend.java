@@ -171,6 +171,10 @@ public final class ReplicaBackend implements ReadBackend {
     return shouldYield(replica.getConfirmation(), context.getNanoTime());
   }
 
+  void requireOrderedRevisions(long createRevision, long modRevision, long viewRevision) {
+    cluster.requireOrderedRevisions(createRevision, modRevision, viewRevision);
+  }
+
   UUID getClusterId() {
     return requireNonNull(cluster.getClusterId());
   }

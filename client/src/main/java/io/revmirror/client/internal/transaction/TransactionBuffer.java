@@ -107,6 +107,13 @@ public final class TransactionBuffer implements SourceView {
   }
 
   @Override
+  public void requireOrderedRevisions(long createRevision, long modRevision) {
+    if (base != null) {
+      base.requireOrderedRevisions(createRevision, modRevision);
+    }
+  }
+
+  @Override
   public @Nullable StoredRow getRow(byte[] key) {
     requireOpen();
     observedKeys.addKey(key.clone());
