@@ -44,8 +44,10 @@ class MemoryChurnTest {
     for (int round = 0; round < 30; round++) {
       int valueBytes = random.nextInt(maxValueBytes);
       publishEach(0, rowCount, _ -> history.commitPut(random.nextInt(rowCount), valueBytes));
-      assertThat(engine.getMemoryUsage().reservedBytes())
-          .isLessThan((long) rowCount * maxValueBytes * 3 / 2);
+      // A compaction in progress holds both its old and its new regions, of 2 MiB each.
+      long maxDataBytes = (long) rowCount * maxValueBytes;
+      assertThat(engine.getMemoryUsage().reservedBytes()).isLessThan(2 * maxDataBytes);
+      assertThat(reclaimAll().reservedBytes()).isLessThan(maxDataBytes * 4 / 3);
     }
     history.getModel().assertMatches(engine.getWriterView());
   }

@@ -1,6 +1,6 @@
 package io.revmirror.engine.tree;
 
-import static io.revmirror.engine.tree.TreeNode.ENTRY_BYTES;
+import static io.revmirror.engine.tree.Leaf.ENTRY_BYTES;
 
 import io.revmirror.engine.memory.NativeMemory;
 
@@ -17,7 +17,7 @@ final class LeafSplicer {
 
   long insertIntoRun(long leaf, int run, int rank, int rowId) {
     long target = resizeRun(leaf, run, rank, 1);
-    TreeNode.setRowId(target, rank, rowId);
+    Leaf.setRowId(target, rank, rowId);
     return target;
   }
 
@@ -25,30 +25,30 @@ final class LeafSplicer {
   long insertRun(long leaf, int run, TreeEdit edit) {
     long target = resizeEntries(leaf, run, edit.indexKeyLength, 1);
     NativeMemory.copyFromArray(
-        edit.position.buffer, 0, target + TreeNode.getKeyOffset(target, run), edit.indexKeyLength);
-    TreeNode.setRowId(target, TreeNode.getFirstRank(target, run), edit.rowId);
+        edit.position.buffer, 0, target + Leaf.getKeyOffset(target, run), edit.indexKeyLength);
+    Leaf.setRowId(target, Leaf.getFirstRank(target, run), edit.rowId);
     return target;
   }
 
   long removeMember(long leaf, int run, int rank) {
-    return TreeNode.getFirstRank(leaf, run + 1) - TreeNode.getFirstRank(leaf, run) > 1
+    return Leaf.getFirstRank(leaf, run + 1) - Leaf.getFirstRank(leaf, run) > 1
         ? resizeRun(leaf, run, rank, -1)
-        : resizeEntries(leaf, run, TreeNode.getKeyLength(leaf, run), -1);
+        : resizeEntries(leaf, run, Leaf.getKeyLength(leaf, run), -1);
   }
 
   /** Opens a gap for a member if {@code delta} is 1, and removes the member if it is -1. */
   private long resizeRun(long leaf, int run, int rank, int delta) {
-    int sizeBytes = TreeNode.getSizeBytes(leaf);
+    int sizeBytes = Leaf.getSizeBytes(leaf);
     int shiftBytes = delta * Integer.BYTES;
-    int memberOffset = TreeNode.getMemberOffset(leaf, rank);
+    int memberOffset = Leaf.getMemberOffset(leaf, rank);
     long target = leaf;
     if (!nodes.canResizeInPlace(leaf, sizeBytes + shiftBytes)) {
       target = nodes.copyStart(leaf, memberOffset, sizeBytes + shiftBytes);
     }
     copyRange(leaf, memberOffset - Math.min(0, shiftBytes), sizeBytes, target + shiftBytes);
-    TreeNode.copyEntries(leaf, run + 1, TreeNode.getEntryCount(leaf) + 1, target, delta, 0);
+    Leaf.copyEntries(leaf, run + 1, TreeNode.getEntryCount(leaf) + 1, target, delta, 0);
     if (target != leaf) {
-      nodes.discardNode(leaf);
+      nodes.discardBlock(leaf);
     }
     return target;
   }
@@ -57,22 +57,21 @@ final class LeafSplicer {
   private long resizeEntries(long leaf, int run, int keyLength, int delta) {
     int removedCount = delta < 0 ? 1 : 0;
     int runCount = TreeNode.getEntryCount(leaf);
-    int sizeBytes = TreeNode.getSizeBytes(leaf);
-    int keyOffset = TreeNode.getKeyOffset(leaf, run);
-    int memberOffset = TreeNode.getMemberOffset(leaf, TreeNode.getFirstRank(leaf, run));
+    int sizeBytes = Leaf.getSizeBytes(leaf);
+    int keyOffset = Leaf.getKeyOffset(leaf, run);
+    int memberOffset = Leaf.getMemberOffset(leaf, Leaf.getFirstRank(leaf, run));
     // How far the bytes move that follow the entry, the key and the member.
     int entryShift = delta * ENTRY_BYTES;
     int keyShift = entryShift + delta * keyLength;
     int memberShift = keyShift + delta * Integer.BYTES;
 
     long target = nodes.allocateLeaf(sizeBytes + memberShift, runCount + delta);
-    TreeNode.copyEntries(leaf, 0, run + 1 - removedCount, target, 0, entryShift);
-    TreeNode.copyEntries(
-        leaf, run + removedCount, runCount + 1, target + entryShift, delta, keyShift);
-    copyRange(leaf, TreeNode.getKeyOffset(leaf, 0), keyOffset, target + entryShift);
+    Leaf.copyEntries(leaf, 0, run + 1 - removedCount, target, 0, entryShift);
+    Leaf.copyEntries(leaf, run + removedCount, runCount + 1, target + entryShift, delta, keyShift);
+    copyRange(leaf, Leaf.getKeyOffset(leaf, 0), keyOffset, target + entryShift);
     copyRange(leaf, keyOffset + removedCount * keyLength, memberOffset, target + keyShift);
     copyRange(leaf, memberOffset + removedCount * Integer.BYTES, sizeBytes, target + memberShift);
-    nodes.discardNode(leaf);
+    nodes.discardBlock(leaf);
     return target;
   }
 

@@ -47,10 +47,14 @@ final class LockstepSearch {
   private void prefetchLevel(int editCount, int height) {
     long previousNode = NativeMemory.NULL;
     for (int index = 0; index < editCount; index++) {
-      long node = edits[index].node;
-      if (node != previousNode) {
-        TreeNode.prefetchNode(node, height);
-        previousNode = node;
+      TreeEdit edit = edits[index];
+      if (edit.node != previousNode && edit.height == height) {
+        if (height > 0) {
+          Branch.prefetchBranch(edit.node, edit.separators);
+        } else {
+          Leaf.prefetchLeaf(edit.node);
+        }
+        previousNode = edit.node;
       }
     }
   }
@@ -59,7 +63,7 @@ final class LockstepSearch {
     for (int index = 0; index < editCount; index++) {
       TreeEdit edit = edits[index];
       if (edit.height == height) {
-        edit.descendTo(TreeSearch.findChildEntry(edit.node, edit.position));
+        edit.descendTo(Branch.findChildEntry(edit.node, edit.position));
       }
     }
   }

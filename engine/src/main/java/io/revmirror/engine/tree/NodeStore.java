@@ -19,14 +19,29 @@ public final class NodeStore {
   }
 
   public long createEmptyTree() {
-    int sizeBytes = TreeNode.getEntryOffset(1);
+    int sizeBytes = Leaf.getEntryOffset(1);
     long leaf = allocateLeaf(sizeBytes, 0);
-    TreeNode.setEntry(leaf, 0, 0, sizeBytes);
+    Leaf.setEntry(leaf, 0, 0, sizeBytes);
     return leaf;
   }
 
-  NodeBuilder createBuilder() {
-    return new NodeBuilder(allocator);
+  /** Frees a {@link GarbageKind#SUBTREE}'s root, and retires its children in the same way. */
+  public void disposeSubtree(long node) {
+    if (!TreeNode.isLeaf(node)) {
+      for (int entry = 0; entry < TreeNode.getEntryCount(node); entry++) {
+        reclaimer.retireBlock(GarbageKind.SUBTREE, Branch.getChild(node, entry));
+      }
+      allocator.freeBlock(Branch.getSeparators(node));
+    }
+    allocator.freeBlock(node);
+  }
+
+  LeafBuilder createLeafBuilder() {
+    return new LeafBuilder(allocator);
+  }
+
+  BranchBuilder createBranchBuilder() {
+    return new BranchBuilder(allocator);
   }
 
   long getUnpublishedEpoch() {
@@ -41,12 +56,40 @@ public final class NodeStore {
   }
 
   /**
-   * Returns {@code branch}, or its replacement, with a child of {@code memberDelta} more members.
+   * Returns {@code branch}, or its replacement, with a child of {@code memberDelta} more members
+   * and the same separators.
    */
-  long replaceChild(long branch, int entry, long child, int memberDelta) {
+  long updateChild(long branch, int entry, long child, int memberDelta) {
     // A published branch is only retired, and so stays readable.
-    long target = isUnpublished(branch) ? branch : replaceByCopy(branch);
-    TreeNode.replaceChild(branch, target, entry, child, memberDelta);
+    long target = makeWritable(branch);
+    Branch.updateChild(branch, target, entry, child, memberDelta);
+    return target;
+  }
+
+  /** Returns {@code branch}, or its replacement if needed, with a child of the same members. */
+  long replaceChild(long branch, int entry, long child) {
+    // A freed block's address can return, so either address may be the only one that changed.
+    boolean hasSameSeparators =
+        TreeNode.isLeaf(child)
+            || Branch.getChildSeparators(branch, entry) == Branch.getSeparators(child);
+    if (hasSameSeparators && Branch.getChild(branch, entry) == child) {
+      return branch;
+    }
+    long target = updateChild(branch, entry, child, 0);
+    if (!hasSameSeparators) {
+      Branch.setChildSeparators(target, entry, Branch.getSeparators(child));
+    }
+    return target;
+  }
+
+  /** Returns {@code branch}, or its replacement, with a new copy of its separators. */
+  long relocateSeparators(long branch) {
+    long separators = Branch.getSeparators(branch);
+    long copy = allocator.copyBlock(separators);
+    TreeNode.setFirstEpoch(copy, getUnpublishedEpoch());
+    discardBlock(separators);
+    long target = makeWritable(branch);
+    Branch.setSeparators(target, copy);
     return target;
   }
 
@@ -68,16 +111,26 @@ public final class NodeStore {
   long replaceByCopy(long node) {
     int sizeBytes = TreeNode.getSizeBytes(node);
     long copy = copyStart(node, sizeBytes, sizeBytes);
-    discardNode(node);
+    discardBlock(node);
     return copy;
   }
 
-  void discardNode(long node) {
+  /** Discards {@code branch} together with its separators. */
+  void discardBranch(long branch) {
+    discardBlock(Branch.getSeparators(branch));
+    discardBlock(branch);
+  }
+
+  void discardBlock(long node) {
     if (isUnpublished(node)) {
       allocator.freeBlock(node);
     } else {
       reclaimer.retireBlock(GarbageKind.TREE_NODE, node);
     }
+  }
+
+  private long makeWritable(long branch) {
+    return isUnpublished(branch) ? branch : replaceByCopy(branch);
   }
 
   private boolean isUnpublished(long node) {

@@ -40,10 +40,10 @@ final class RunSearch {
   }
 
   void beginSearch(long leaf, int run) {
-    payload = TreeNode.getPayloadAddress(leaf);
-    keyOffset = TreeNode.getKeyLength(leaf, run);
-    runEndRank = TreeNode.getFirstRank(leaf, run + 1);
-    lowRank = TreeNode.getFirstRank(leaf, run);
+    payload = Leaf.getPayloadAddress(leaf);
+    keyOffset = Leaf.getKeyLength(leaf, run);
+    runEndRank = Leaf.getFirstRank(leaf, run + 1);
+    lowRank = Leaf.getFirstRank(leaf, run);
     highRank = runEndRank;
   }
 
@@ -114,7 +114,8 @@ final class RunSearch {
   /** Returns -1 if the member at {@code rank} is below the position, and otherwise 0. */
   private int narrowAt(int rank, long version) {
     int order =
-        RowVersion.compareKey(version, position.buffer, keyOffset, position.length - keyOffset);
+        RowVersion.compareKeyWithPadded(
+            version, position.buffer, keyOffset, position.length - keyOffset);
     int belowMask = order >> (Integer.SIZE - 1);
     lowRank += (rank + 1 - lowRank) & belowMask;
     highRank += (rank - highRank) & ~belowMask;

@@ -4,16 +4,20 @@ import io.revmirror.engine.row.RowIdTable;
 
 /** Splits the overfull nodes and merges the underfull ones on the path to a position. */
 final class TreeBalancer {
+  private static final byte[] NO_LOWER_BOUND = new byte[0];
+
   private final NodeStore nodes;
   private final RowIdTable rowIds;
-  private final NodeBuilder builder;
+  private final LeafBuilder leafBuilder;
+  private final BranchBuilder branchBuilder;
 
   private record Split(long left, byte[] separator, long right) {}
 
   TreeBalancer(NodeStore nodes, RowIdTable rowIds) {
     this.nodes = nodes;
     this.rowIds = rowIds;
-    this.builder = nodes.createBuilder();
+    this.leafBuilder = nodes.createLeafBuilder();
+    this.branchBuilder = nodes.createBranchBuilder();
   }
 
   /**
@@ -24,7 +28,7 @@ final class TreeBalancer {
     do {
       newRoot = adjustHeight(rebalanceChildren(newRoot, position));
     } while (!TreeNode.isLeaf(newRoot)
-        && TreeNode.getMemberCount(TreeSearch.findLeaf(newRoot, position)) == 0);
+        && Leaf.getMemberCount(TreeSearch.findLeaf(newRoot, position)) == 0);
     return newRoot;
   }
 
@@ -33,73 +37,106 @@ final class TreeBalancer {
     if (TreeNode.isLeaf(node)) {
       return node;
     }
-    int entry = TreeSearch.findChildEntry(node, position);
-    long child = rebalanceChildren(TreeNode.getChild(node, entry), position);
+    int entry = Branch.findChildEntry(node, position);
+    long child = rebalanceChildren(Branch.getChild(node, entry), position);
     if (TreeNode.isOverfull(child)) {
       return replaceChildren(node, entry, entry + 1, child);
     }
     return TreeNode.isUnderfull(child)
         ? mergeWithSibling(node, entry, child)
-        : nodes.replaceChild(node, entry, child, 0);
+        : nodes.replaceChild(node, entry, child);
   }
 
   private long adjustHeight(long root) {
     int height = TreeNode.getHeight(root);
     if (TreeNode.isOverfull(root)) {
       Split split = splitNode(root);
-      builder.appendChild(new byte[0], split.left).appendChild(split.separator, split.right);
-      return buildNode(height + 1);
+      return branchBuilder
+          .appendChild(NO_LOWER_BOUND, split.left)
+          .appendChild(split.separator, split.right)
+          .buildBranch(height + 1, nodes.getUnpublishedEpoch());
     }
     if (height > 0 && TreeNode.getEntryCount(root) == 1) {
-      long onlyChild = TreeNode.getChild(root, 0);
-      nodes.discardNode(root);
+      long onlyChild = Branch.getChild(root, 0);
+      nodes.discardBranch(root);
       return onlyChild;
     }
     return root;
   }
 
   private long mergeWithSibling(long branch, int entry, long child) {
-    long left = entry == 0 ? child : TreeNode.getChild(branch, entry - 1);
-    long right = entry == 0 ? TreeNode.getChild(branch, 1) : child;
-    builder.appendItemsFrom(left, 0).appendItemsFrom(right, 0);
-    nodes.discardNode(right);
     int leftEntry = Math.max(0, entry - 1);
-    return replaceChildren(branch, leftEntry, leftEntry + 2, buildReplacement(left));
+    long left = entry == 0 ? child : Branch.getChild(branch, leftEntry);
+    long right = entry == 0 ? Branch.getChild(branch, 1) : child;
+    long merged;
+    if (TreeNode.isLeaf(child)) {
+      leafBuilder.appendMembersFrom(left, 0).appendMembersFrom(right, 0);
+      nodes.discardBlock(right);
+      merged = replaceLeaf(left);
+    } else {
+      branchBuilder
+          .appendEntriesFrom(left, 0)
+          .appendChild(copyLowerBound(branch, leftEntry + 1), Branch.getChild(right, 0))
+          .appendEntriesFrom(right, 1);
+      nodes.discardBranch(right);
+      merged = replaceBranch(left);
+    }
+    return replaceChildren(branch, leftEntry, leftEntry + 2, merged);
   }
 
   /** Replaces a range of children by {@code child}, or by its halves if it is overfull. */
   private long replaceChildren(long branch, int fromEntry, int toEntry, long child) {
-    byte[] lowerBound = TreeNode.copyKey(branch, fromEntry);
+    byte[] lowerBound = copyLowerBound(branch, fromEntry);
     if (TreeNode.isOverfull(child)) {
       Split split = splitNode(child);
-      builder.appendItems(branch, 0, fromEntry).appendChild(lowerBound, split.left);
-      builder.appendChild(split.separator, split.right);
+      branchBuilder.appendEntries(branch, 0, fromEntry).appendChild(lowerBound, split.left);
+      branchBuilder.appendChild(split.separator, split.right);
     } else {
-      builder.appendItems(branch, 0, fromEntry).appendChild(lowerBound, child);
+      branchBuilder.appendEntries(branch, 0, fromEntry).appendChild(lowerBound, child);
     }
-    builder.appendItemsFrom(branch, toEntry);
-    return buildReplacement(branch);
+    branchBuilder.appendEntriesFrom(branch, toEntry);
+    return replaceBranch(branch);
   }
 
   private Split splitNode(long node) {
-    int height = TreeNode.getHeight(node);
-    int middle = NodeBuilder.getItemCount(node) / 2;
-    builder.appendItems(node, 0, middle);
-    long left = buildNode(height);
-    builder.appendItemsFrom(node, middle);
-    long right = buildReplacement(node);
-    byte[] separator =
-        height == 0 ? TreeSearch.computeSeparator(left, right, rowIds) : TreeNode.copyKey(right, 0);
-    return new Split(left, separator, right);
+    return TreeNode.isLeaf(node) ? splitLeaf(node) : splitBranch(node);
   }
 
-  private long buildReplacement(long oldNode) {
-    int height = TreeNode.getHeight(oldNode);
-    nodes.discardNode(oldNode);
-    return buildNode(height);
+  private Split splitLeaf(long leaf) {
+    int middle = Leaf.getMemberCount(leaf) / 2;
+    long left = leafBuilder.appendMembers(leaf, 0, middle).buildLeaf(nodes.getUnpublishedEpoch());
+    leafBuilder.appendMembersFrom(leaf, middle);
+    long right = replaceLeaf(leaf);
+    return new Split(left, TreeSearch.computeSeparator(left, right, rowIds), right);
   }
 
-  private long buildNode(int height) {
-    return builder.buildNode(height, nodes.getUnpublishedEpoch());
+  private Split splitBranch(long branch) {
+    int middle = TreeNode.getEntryCount(branch) / 2;
+    byte[] separator = copyLowerBound(branch, middle);
+    long left =
+        branchBuilder
+            .appendEntries(branch, 0, middle)
+            .buildBranch(TreeNode.getHeight(branch), nodes.getUnpublishedEpoch());
+    branchBuilder.appendEntriesFrom(branch, middle);
+    return new Split(left, separator, replaceBranch(branch));
+  }
+
+  /** Discards {@code oldLeaf}, and returns the content of the builder. */
+  private long replaceLeaf(long oldLeaf) {
+    nodes.discardBlock(oldLeaf);
+    return leafBuilder.buildLeaf(nodes.getUnpublishedEpoch());
+  }
+
+  /** Discards {@code oldBranch}, and returns the content of the builder. */
+  private long replaceBranch(long oldBranch) {
+    int height = TreeNode.getHeight(oldBranch);
+    nodes.discardBranch(oldBranch);
+    return branchBuilder.buildBranch(height, nodes.getUnpublishedEpoch());
+  }
+
+  private static byte[] copyLowerBound(long branch, int entry) {
+    return entry == 0
+        ? NO_LOWER_BOUND
+        : Separators.copySeparator(Branch.getSeparators(branch), entry - 1);
   }
 }

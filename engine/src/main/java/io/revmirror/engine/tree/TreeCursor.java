@@ -55,7 +55,7 @@ public final class TreeCursor {
       long leaf = TreeSearch.findLeaf(root, from);
       int fromRank = TreeSearch.countLeafMembersBelow(leaf, from, rowIds);
       int toRank = findEndRank(leaf, to, rowIds);
-      if (toRank < TreeNode.getMemberCount(leaf) || toRank - fromRank >= limit) {
+      if (toRank < Leaf.getMemberCount(leaf) || toRank - fromRank >= limit) {
         return new TreeCursor(leaf, fromRank, toRank, false);
       }
     }
@@ -94,24 +94,26 @@ public final class TreeCursor {
   }
 
   private void seekRun() {
-    int run = TreeNode.findEntryByRank(leaf, rank - leafStartRank);
-    runStartRank = leafStartRank + TreeNode.getFirstRank(leaf, run);
-    runEndRank = leafStartRank + TreeNode.getFirstRank(leaf, run + 1);
-    indexKey = TreeNode.copyKey(leaf, run);
+    int run = Leaf.findRunByRank(leaf, rank - leafStartRank);
+    runStartRank = leafStartRank + Leaf.getFirstRank(leaf, run);
+    runEndRank = leafStartRank + Leaf.getFirstRank(leaf, run + 1);
+    indexKey = Leaf.copyKey(leaf, run);
   }
 
   private void seekLeaf() {
     long node = subtree;
     int startRank = 0;
     while (!TreeNode.isLeaf(node)) {
-      int entry = TreeNode.findEntryByRank(node, rank - startRank);
-      startRank += TreeNode.getFirstRank(node, entry);
-      node = TreeSearch.loadChild(node, entry);
+      int entry = 0;
+      for (; rank - startRank >= Branch.getChildMemberCount(node, entry); entry++) {
+        startRank += Branch.getChildMemberCount(node, entry);
+      }
+      node = Branch.loadChild(node, entry);
     }
     leaf = node;
-    leafPayload = TreeNode.getPayloadAddress(node);
+    leafPayload = Leaf.getPayloadAddress(node);
     leafStartRank = startRank;
-    leafEndRank = startRank + TreeNode.getMemberCount(node);
+    leafEndRank = startRank + Leaf.getMemberCount(node);
     if (prefetchedTable != NativeMemory.NULL) {
       prefetchTableEntries();
     }
@@ -134,11 +136,11 @@ public final class TreeCursor {
   private static long findCommonSubtree(long root, Position from, Position to) {
     long node = root;
     while (!TreeNode.isLeaf(node)) {
-      int entry = TreeSearch.findChildEntry(node, from);
+      int entry = Branch.findChildEntry(node, from);
       // Loaded before the test, so that at a fork the misses for both bounds overlap.
-      long child = TreeSearch.loadChild(node, entry);
+      long child = Branch.loadChild(node, entry);
       if (entry + 1 < TreeNode.getEntryCount(node)
-          && TreeSearch.compareLowerBound(node, entry + 1, to) < 0) {
+          && Separators.compareSeparator(Branch.getSeparators(node), entry, to) < 0) {
         break;
       }
       node = child;

@@ -8,18 +8,20 @@ import java.util.stream.LongStream;
 public final class TreeLoader {
   /** The row id that reaches this size still fits in seven cache lines, with the block header. */
   private static final int LEAF_BYTES =
-      TreeNode.MAX_LEAF_BYTES * 7 / 8 - BlockAllocator.HEADER_BYTES - (Integer.BYTES - 1);
+      Leaf.MAX_BYTES * 7 / 8 - BlockAllocator.HEADER_BYTES - (Integer.BYTES - 1);
 
-  private static final int CHILD_COUNT = TreeNode.MAX_CHILD_COUNT * 7 / 8;
+  private static final int CHILD_COUNT = Branch.MAX_CHILD_COUNT * 7 / 8;
   private static final long FIRST_EPOCH = 0;
   private static final byte[] EMPTY_INDEX_KEY = new byte[0];
 
-  private final NodeBuilder builder;
+  private final LeafBuilder builder;
+  private final BranchBuilder branchBuilder;
   private byte[] lastIndexKey = EMPTY_INDEX_KEY;
   private LongStream.Builder leaves = LongStream.builder();
 
   public TreeLoader(BlockAllocator allocator) {
-    builder = new NodeBuilder(allocator);
+    builder = new LeafBuilder(allocator);
+    branchBuilder = new BranchBuilder(allocator);
   }
 
   /** Appends consecutive row ids as members with an empty index key. */
@@ -39,15 +41,15 @@ public final class TreeLoader {
       lastIndexKey = indexKey;
     }
     if (builder.getSizeBytes() >= LEAF_BYTES
-        && builder.getMemberCount() >= TreeNode.MIN_MEMBERS_TO_SPLIT / 2) {
-      leaves.add(builder.buildNode(0, FIRST_EPOCH));
+        && builder.getMemberCount() >= Leaf.MIN_MEMBERS_TO_SPLIT / 2) {
+      leaves.add(builder.buildLeaf(FIRST_EPOCH));
     }
   }
 
   /** Returns the leaves of the members appended since the previous call. */
   public long[] finishLeaves() {
     if (builder.getMemberCount() > 0) {
-      leaves.add(builder.buildNode(0, FIRST_EPOCH));
+      leaves.add(builder.buildLeaf(FIRST_EPOCH));
     }
     long[] result = leaves.build().toArray();
     leaves = LongStream.builder();
@@ -57,7 +59,7 @@ public final class TreeLoader {
   /** Returns the root of a tree over {@code sortedLeaves}, whose rows must all be loaded. */
   public long buildTree(long[] sortedLeaves, RowIdTable rowIds) {
     if (sortedLeaves.length == 0) {
-      return builder.buildNode(0, FIRST_EPOCH);
+      return builder.buildLeaf(FIRST_EPOCH);
     }
     long[] nodes = sortedLeaves;
     while (nodes.length > 1) {
@@ -77,9 +79,10 @@ public final class TreeLoader {
         prefetchBoundaryKeys(children, childIndex, endIndex, rowIds);
       }
       for (; childIndex < endIndex; childIndex++) {
-        builder.appendChild(computeLowerBound(children, childIndex, rowIds), children[childIndex]);
+        branchBuilder.appendChild(
+            computeLowerBound(children, childIndex, rowIds), children[childIndex]);
       }
-      parents[parentIndex] = builder.buildNode(height, FIRST_EPOCH);
+      parents[parentIndex] = branchBuilder.buildBranch(height, FIRST_EPOCH);
     }
     return parents;
   }
@@ -89,8 +92,8 @@ public final class TreeLoader {
     long[] boundaryRowIds = new long[2 * (to - from)];
     for (int index = 0; index < boundaryRowIds.length; index += 2) {
       long leaf = leaves[from + index / 2];
-      boundaryRowIds[index] = TreeNode.getRowId(leaf, 0);
-      boundaryRowIds[index + 1] = TreeNode.getRowId(leaf, TreeNode.getMemberCount(leaf) - 1);
+      boundaryRowIds[index] = Leaf.getRowId(leaf, 0);
+      boundaryRowIds[index + 1] = Leaf.getRowId(leaf, Leaf.getMemberCount(leaf) - 1);
     }
     rowIds.prefetchKeys(boundaryRowIds, boundaryRowIds.length);
   }
@@ -99,8 +102,12 @@ public final class TreeLoader {
     if (index == 0) {
       return new byte[0];
     }
-    return TreeNode.isLeaf(nodes[index])
-        ? TreeSearch.computeSeparator(nodes[index - 1], nodes[index], rowIds)
-        : TreeNode.copyKey(nodes[index], 0);
+    long left = nodes[index - 1];
+    long right = nodes[index];
+    while (!TreeNode.isLeaf(left)) {
+      left = Branch.getChild(left, TreeNode.getEntryCount(left) - 1);
+      right = Branch.getChild(right, 0);
+    }
+    return TreeSearch.computeSeparator(left, right, rowIds);
   }
 }

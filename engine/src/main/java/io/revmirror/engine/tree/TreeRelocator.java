@@ -40,25 +40,23 @@ public final class TreeRelocator {
     int height = TreeNode.getHeight(result);
     if (height == 1) {
       for (int entry = 0; entry < TreeNode.getEntryCount(result); entry++) {
-        result = setChild(result, entry, relocateNode(TreeNode.getChild(result, entry)));
+        result = nodes.replaceChild(result, entry, relocateNode(Branch.getChild(result, entry)));
       }
     } else if (height > 1) {
-      int entry = TreeSearch.findChildEntry(result, position);
+      int entry = Branch.findChildEntry(result, position);
       if (entry + 1 < TreeNode.getEntryCount(result)) {
-        nextPosition = TreeNode.copyKey(result, entry + 1);
+        nextPosition = Separators.copySeparator(Branch.getSeparators(result), entry);
       }
-      result = setChild(result, entry, relocatePath(TreeNode.getChild(result, entry), position));
+      result =
+          nodes.replaceChild(result, entry, relocatePath(Branch.getChild(result, entry), position));
     }
     return result;
   }
 
   private long relocateNode(long node) {
-    return allocator.isEvacuating(node) ? nodes.replaceByCopy(node) : node;
-  }
-
-  private long setChild(long branch, int entry, long child) {
-    return TreeNode.getChild(branch, entry) == child
-        ? branch
-        : nodes.replaceChild(branch, entry, child, 0);
+    long result = allocator.isEvacuating(node) ? nodes.replaceByCopy(node) : node;
+    return !TreeNode.isLeaf(result) && allocator.isEvacuating(Branch.getSeparators(result))
+        ? nodes.relocateSeparators(result)
+        : result;
   }
 }

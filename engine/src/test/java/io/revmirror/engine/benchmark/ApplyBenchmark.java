@@ -23,7 +23,8 @@ import java.util.stream.Stream;
  * bytes allocated a row. See journal/batch-editor.md.
  *
  * <p>Arguments: {@code ROW_COUNT WORKLOAD,... CLASSES_OR_JAR...}. A workload is {@code get}, {@code
- * lookup} or {@code KIND:ROWS_PER_COMMIT:COMMITS_PER_BATCH:BATCHES_PER_PUBLICATION[:cold]}.
+ * lookup}, {@code count} or {@code
+ * KIND:ROWS_PER_COMMIT:COMMITS_PER_BATCH:BATCHES_PER_PUBLICATION[:cold]}.
  */
 public final class ApplyBenchmark {
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();

@@ -44,6 +44,7 @@ public final class EngineDriver implements BiFunction<String, List<byte[]>, Long
     return switch (operation) {
       case "get" -> () -> readAll(input, false);
       case "lookup" -> () -> readAll(input, true);
+      case "count" -> () -> countAll(input);
       case "memory" -> () -> engine.getMemoryUsage().allocatedBytes();
       default -> prepareGroup(input.stream().map(ChangeBatch::decode).toList());
     };
@@ -73,6 +74,15 @@ public final class EngineDriver implements BiFunction<String, List<byte[]>, Long
         } else {
           addToChecksum(view.getValue(key));
         }
+      }
+    }
+    return checksum;
+  }
+
+  private long countAll(List<byte[]> indexKeys) {
+    for (byte[] indexKey : indexKeys) {
+      try (EngineView view = engine.openView()) {
+        checksum += view.countIndex(ApplyWorkloads.OWNER_INDEX_ID, KeyRange.ofPrefix(indexKey));
       }
     }
     return checksum;
