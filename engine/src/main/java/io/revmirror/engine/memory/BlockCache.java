@@ -1,5 +1,6 @@
 package io.revmirror.engine.memory;
 
+import static io.revmirror.engine.memory.NativeMemory.CACHE_LINE_BYTES;
 import static io.revmirror.engine.memory.NativeMemory.NULL;
 
 import java.util.Arrays;
@@ -16,6 +17,7 @@ final class BlockCache {
 
   private static final int SIZE_CLASS_COUNT = SIZE_LIMIT_BYTES / Long.BYTES;
   private static final int PREFETCH_GROUP_SIZE = 8;
+  private static final int FOUR_LINES_BYTES = 4 * CACHE_LINE_BYTES;
 
   private final long[][] stacks = new long[SIZE_CLASS_COUNT][0];
   private final int[] blockCounts = new int[SIZE_CLASS_COUNT];
@@ -43,12 +45,21 @@ final class BlockCache {
     int blockCount = blockCounts[sizeClass]--;
     if (blockCount % PREFETCH_GROUP_SIZE == 0) {
       for (int index = blockCount - PREFETCH_GROUP_SIZE; index < blockCount; index++) {
-
-        BlockAllocator.prefetchHeader(stack[index]);
+        prefetchBlock(stack[index], sizeBytes);
       }
     }
     totalBytes -= sizeBytes;
     return stack[blockCount - 1];
+  }
+
+  /** Loads overlap their misses better than the stores that fill the block would. */
+  private static void prefetchBlock(long block, int sizeBytes) {
+    long start = block - BlockAllocator.HEADER_BYTES;
+    NativeMemory.prefetchFourAddresses(start, Math.min((sizeBytes - 1) / 3, CACHE_LINE_BYTES));
+    if (sizeBytes > FOUR_LINES_BYTES) {
+      NativeMemory.prefetchFourLines(
+          start + Math.min(sizeBytes - FOUR_LINES_BYTES, FOUR_LINES_BYTES));
+    }
   }
 
   /** Takes a block from a non-empty cache, emptying one size after another. */
