@@ -11,6 +11,7 @@ import io.revmirror.protocol.security.Identity;
 import io.revmirror.raft.model.Membership;
 import io.revmirror.server.snapshot.SnapshotService;
 import io.revmirror.server.stream.ChangeFeed;
+import io.revmirror.server.validation.UnpublishedBatches;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -81,6 +82,10 @@ public final class RaftHandle {
   /** A snapshot installation replaces the engine and closes the old one. */
   public Engine getEngine() {
     return replica.getState().getEngine();
+  }
+
+  public UnpublishedBatches getUnpublishedBatches() {
+    return replica.getUnpublishedBatches();
   }
 
   /** See {@link Replica#getMembershipIndex}. */

@@ -18,6 +18,7 @@ import io.revmirror.server.snapshot.LoadedCheckpoint;
 import io.revmirror.server.state.BatchMark;
 import io.revmirror.server.state.ReplicatedState;
 import io.revmirror.server.storage.NodeStorage;
+import io.revmirror.server.validation.UnpublishedBatches;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -41,6 +42,7 @@ public final class Replica {
   private final WorkerPool engineWorker;
   private final Runnable drainScheduler;
   private final RowHistory rowHistory = new RowHistory();
+  private final UnpublishedBatches unpublishedBatches = new UnpublishedBatches();
   private final RevisionWaiters revisionWaiters;
   private volatile ReplicatedState state;
   private EngineWriter engineWriter;
@@ -93,6 +95,10 @@ public final class Replica {
     context.coreLoop().checkThread();
     revisionWaiters.addWaiter(revision, callback);
     releaseWaiters();
+  }
+
+  UnpublishedBatches getUnpublishedBatches() {
+    return unpublishedBatches;
   }
 
   long getPublishedIndex() {
@@ -168,6 +174,7 @@ public final class Replica {
 
   private void applyBatch(ChangeBatch batch, Consumer<ChangeBatch> onApplied) {
     PrefixCatalog oldPrefixes = state.getCatalog().prefixes();
+    unpublishedBatches.addBatch(batch, state.getEngine().getRevision());
     // The client loops send a large batch while this one records its changes.
     BatchMark mark = state.apply(batch, () -> storage.getFeed().appendBatch(batch));
     storage.getFeed().setCatalog(state.getCatalog());

@@ -40,7 +40,9 @@ final class CommitDispatcher {
 
   CommitDispatcher(RaftHandle raft) {
     this.raft = raft;
-    preparer = new WritePreparer(raft.getContext().config().commit().maxCommitBytes());
+    preparer =
+        new WritePreparer(
+            raft.getContext().config().commit().maxCommitBytes(), raft.getUnpublishedBatches());
     replyBatcher = new ReplyBatcher(raft.getContext().coreLoop().getUnguardedLoop());
   }
 

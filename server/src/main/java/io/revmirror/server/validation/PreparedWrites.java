@@ -8,7 +8,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The effect of a request's writes on a published view, computed off the core loop.
+ * The effect of a request's writes at a committed revision, computed off the core loop.
  *
  * <p>Safety: that effect depends only on the rows at {@code keys} and on the catalog. It is
  * therefore also the effect on the pending state if none of those rows has changed since {@code

@@ -2,6 +2,7 @@ package io.revmirror.server.validation;
 
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;
+import io.revmirror.engine.RowReader;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.Write;
@@ -24,10 +25,12 @@ public final class WritePreparer {
   private record CachedDeriver(IndexCatalog catalog, IndexDeriver deriver) {}
 
   private final int maxCommitBytes;
+  private final UnpublishedBatches unpublished;
   private volatile CachedDeriver cache =
       new CachedDeriver(IndexCatalog.EMPTY, new IndexDeriver(IndexCatalog.EMPTY));
 
-  public WritePreparer(int maxCommitBytes) {
+  public WritePreparer(int maxCommitBytes, UnpublishedBatches unpublished) {
+    this.unpublished = unpublished;
     this.maxCommitBytes = maxCommitBytes;
   }
 
@@ -49,9 +52,10 @@ public final class WritePreparer {
     CostMeter meter = new CostMeter(CostMeter.MAX_INLINE_NANOS);
     int maxBytes = (int) Math.min(maxCommitBytes, MAX_CHANGE_BYTES_PER_REQUEST_BYTE * requestBytes);
     try (EngineView view = engine.openView()) {
+      RowReader rows = unpublished.readRows(view, keys, request.readRevision());
       CommitDraft draft =
           new CommitDraft(
-              new MeteredRows(view, meter), getDeriver(view.getCatalog()), maxBytes, meter);
+              new MeteredRows(rows, meter), getDeriver(view.getCatalog()), maxBytes, meter);
       RowWrites.executeWrites(writes, view, draft);
       ChangeSet changes = draft.buildChangeSet();
       long costNanos = Math.max(estimatedNanos, meter.getCostNanos());
@@ -59,7 +63,7 @@ public final class WritePreparer {
       Arrays.setAll(keyHashes, changes.positions()::getHash);
       int[] readHashes = ReadHashes.hashReads(request, view.getCatalog());
       return new PreparedWrites(
-          view.getRevision(), view.getCatalog(), keys, keyHashes, readHashes, changes, costNanos);
+          rows.getRevision(), view.getCatalog(), keys, keyHashes, readHashes, changes, costNanos);
     } catch (CostLimitException e) {
       return PreparedWrites.EXPENSIVE;
     } catch (RuntimeException _) {

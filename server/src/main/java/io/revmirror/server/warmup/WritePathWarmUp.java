@@ -24,6 +24,7 @@ import io.revmirror.server.commit.Requester;
 import io.revmirror.server.consensus.CoreLoop;
 import io.revmirror.server.state.ReplicatedState;
 import io.revmirror.server.validation.PreparedWrites;
+import io.revmirror.server.validation.UnpublishedBatches;
 import io.revmirror.server.validation.WritePreparer;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -54,7 +55,8 @@ public final class WritePathWarmUp {
   private final Engine engine = OffHeapEngine.createEmpty(Engine.INITIAL_REVISION, 0);
   private final ReplicatedState state =
       new ReplicatedState(engine, new byte[0], CONFIG.conflictWindowBytes());
-  private final WritePreparer preparer = new WritePreparer(CONFIG.maxCommitBytes());
+  private final UnpublishedBatches unpublished = new UnpublishedBatches();
+  private final WritePreparer preparer = new WritePreparer(CONFIG.maxCommitBytes(), unpublished);
   private final CoreLoop loop;
   private final CommitPipeline pipeline;
   private final LongSupplier nanoClock;
@@ -135,13 +137,14 @@ public final class WritePathWarmUp {
 
   private void startRound(SyntheticRequests requests) {
     if (roundCount++ == maxRoundCount) {
-      loop.execute(() -> result.complete(engine.getRevision()));
+      loop.execute(() -> result.complete(state.getAppliedRevision()));
       return;
     }
     pendingReplyCount = REQUESTS_PER_ROUND;
     for (int count = 0; count < REQUESTS_PER_ROUND; count++) {
       submitRequest(
-          requests.createNextRequest(engine.getRevision()), reply -> onRoundReply(requests, reply));
+          requests.createNextRequest(state.getAppliedRevision()),
+          reply -> onRoundReply(requests, reply));
     }
     pipeline.tick();
   }
@@ -149,7 +152,7 @@ public final class WritePathWarmUp {
   private void onRoundReply(SyntheticRequests requests, Message reply) {
     if (reply instanceof Conflict conflict) {
       submitRequest(
-          requests.createTransaction(engine.getRevision(), conflict.grantToken()),
+          requests.createTransaction(state.getAppliedRevision(), conflict.grantToken()),
           retryReply -> onRoundReply(requests, retryReply));
     } else if (--pendingReplyCount == 0) {
       long delayNanos = roundCount < UNPACED_ROUND_COUNT ? 0 : MILLISECONDS.toNanos(1);
@@ -180,9 +183,13 @@ public final class WritePathWarmUp {
   }
 
   private void applyBatch(ChangeBatch batch) {
+    unpublished.addBatch(batch, engine.getRevision());
     state.apply(batch);
     engine.apply(batch);
-    engine.publish();
+    // The engine of a busy node is often a few batches behind.
+    if (roundCount % 2 == 0) {
+      engine.publish();
+    }
     pipeline.onApplied(batch);
   }
 

@@ -21,6 +21,7 @@ import io.revmirror.server.state.BatchMark;
 import io.revmirror.server.state.ReplicatedState;
 import io.revmirror.server.stream.History;
 import io.revmirror.server.validation.PreparedWrites;
+import io.revmirror.server.validation.UnpublishedBatches;
 import io.revmirror.server.validation.WritePreparer;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -40,6 +41,7 @@ final class TestLeader implements History, AutoCloseable {
   private final ArrayDeque<ChangeBatch> proposed = new ArrayDeque<>();
   private final List<ChangeBatch> history = new ArrayList<>();
   private final List<BatchMark> marks = new ArrayList<>();
+  private final UnpublishedBatches unpublished = new UnpublishedBatches();
   private final CommitConfig config;
   private ReplicatedState state;
   private CommitPipeline pipeline;
@@ -274,6 +276,7 @@ final class TestLeader implements History, AutoCloseable {
 
   private ChangeBatch applyNext() {
     ChangeBatch batch = ChangeBatch.decode(proposed.remove().getBytes());
+    unpublished.addBatch(batch, engine.getRevision());
     marks.add(state.apply(batch));
     engine.apply(batch);
     if (!isPublicationPaused) {
@@ -283,8 +286,8 @@ final class TestLeader implements History, AutoCloseable {
     return batch;
   }
 
-  private PreparedWrites prepareWrites(CommitRequest commit) {
-    return new WritePreparer(config.maxCommitBytes()).prepareWrites(engine, commit);
+  PreparedWrites prepareWrites(CommitRequest commit) {
+    return new WritePreparer(config.maxCommitBytes(), unpublished).prepareWrites(engine, commit);
   }
 
   private void submitEvaluation(Runnable task) {
