@@ -10,6 +10,7 @@ import io.revmirror.client.Table;
 import io.revmirror.client.Transaction;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.protocol.security.TlsConfig;
 import io.revmirror.server.embedded.EmbeddedCluster;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -65,7 +66,7 @@ public final class CommitCostTable {
   }
 
   public static void main(String[] arguments) throws IOException {
-    try (EmbeddedCluster cluster = startCluster(Path.of(arguments[0]), 1);
+    try (EmbeddedCluster cluster = startCluster(Path.of(arguments[0]), 3, 1, null);
         Mirror mirror = Mirror.builder().endpoints(cluster.getEndpoints()).connect()) {
       CommitCostTable table = new CommitCostTable(mirror, Integer.parseInt(arguments[3]));
       loadRows(mirror);
@@ -80,11 +81,12 @@ public final class CommitCostTable {
     }
   }
 
-  static EmbeddedCluster startCluster(Path directory, int clientLoopCount) throws IOException {
+  static EmbeddedCluster startCluster(
+      Path directory, int nodeCount, int clientLoopCount, TlsConfig tls) throws IOException {
     return EmbeddedCluster.start(
         directory,
-        3,
-        null,
+        nodeCount,
+        tls,
         config ->
             config
                 .withCommit(CommitConfig.DEFAULT)
@@ -158,7 +160,7 @@ public final class CommitCostTable {
     return memberCount;
   }
 
-  /** Returns the totals by role. Both followers are summed. */
+  /** Returns the totals by role. The followers are summed. */
   private static Map<String, Usage> measureUsage(int leaderId) {
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     Map<String, Usage> usageByRole = new TreeMap<>();
@@ -172,7 +174,7 @@ public final class CommitCostTable {
               .replaceFirst("^ForkJoinPool-.*", "mirror executor")
               .replaceFirst("^main$", "mirror caller")
               .replaceAll("-\\d+", "");
-      if (role.matches("(leader|followers) (core|client|engine)|mirror .*")) {
+      if (role.matches("(leader|followers) (core|client|engine|peers)|mirror .*")) {
         long threadId = thread.threadId();
         usageByRole.merge(
             role,

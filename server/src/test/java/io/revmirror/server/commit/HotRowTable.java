@@ -29,7 +29,7 @@ public final class HotRowTable {
   private HotRowTable() {}
 
   public static void main(String[] arguments) throws IOException {
-    try (EmbeddedCluster cluster = CommitCostTable.startCluster(Path.of(arguments[0]), 1);
+    try (EmbeddedCluster cluster = CommitCostTable.startCluster(Path.of(arguments[0]), 3, 1, null);
         Mirror mirror = Mirror.builder().endpoints(cluster.getEndpoints()).connect()) {
       mirror.createIndex(IndexSpec.of("by_member", "groups/", IndexField.ofJson("/members")));
       mirror.waitForIndex("by_member", Duration.ofMinutes(1));

@@ -7,6 +7,8 @@ import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.commit.CommitRequest;
@@ -22,6 +24,7 @@ import io.revmirror.protocol.rpc.RpcListener;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.protocol.runtime.SystemEnvironment;
+import io.revmirror.protocol.security.TlsConfig;
 import io.revmirror.server.embedded.EmbeddedCluster;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -35,18 +38,22 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
 /**
- * Saturates the leader of three nodes with requests like those of {@code bench fleet}, and prints
- * the costs of {@link CommitCostTable} and the rate. The clients have no mirror, so six cores are
- * enough. See journal/flat-commit.md.
+ * Saturates a leader with requests like those of {@code bench fleet}, and prints the costs of
+ * {@link CommitCostTable} and the rate. The clients have no mirror, so six cores are enough. See
+ * journal/flat-commit.md.
  *
- * <p>Arguments: an empty directory, the transactions in flight, and the transactions per round.
+ * <p>Arguments: an empty directory, the transactions in flight, and the transactions per round. The
+ * properties {@code nodeCount} and {@code tlsDirectory}, of a node certificate for 127.0.0.1,
+ * change the cluster. With {@code delayMillis} between the reads and each attempt, hot keys get
+ * long queues.
  */
 public final class LeaderCostTable {
   private static final int CLIENT_COUNT = 16;
-  private static final int WARM_UP_TRANSACTION_COUNT = 1_000_000;
+  private static final int WARM_UP_TRANSACTION_COUNT = Integer.getInteger("warmUpCount", 1_000_000);
   private static final int COMMITS_PER_PERMIT = 1000;
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(30);
-  private static final RetryTiming TIMING = new RetryTiming(50, 5000, 9000, false);
+  private static final int DELAY_MICROS = 1000 * Integer.getInteger("delayMillis", 0);
+  private static final RetryTiming TIMING = new RetryTiming(50, 5000 + DELAY_MICROS, 9000, false);
 
   /** Rows follow a Zipf distribution without this many of its first ranks. */
   private static final double SKIPPED_RANK_COUNT = 200;
@@ -67,10 +74,14 @@ public final class LeaderCostTable {
   }
 
   public static void main(String[] arguments) throws IOException {
-    try (EmbeddedCluster cluster = CommitCostTable.startCluster(Path.of(arguments[0]), 2);
-        Environment environment = SystemEnvironment.create(null)) {
+    String tlsDirectory = System.getProperty("tlsDirectory");
+    TlsConfig tls = tlsDirectory == null ? null : TlsConfig.ofDirectory(Path.of(tlsDirectory));
+    int nodeCount = Integer.getInteger("nodeCount", 3);
+    try (EmbeddedCluster cluster =
+            CommitCostTable.startCluster(Path.of(arguments[0]), nodeCount, 2, tls);
+        Environment environment = SystemEnvironment.create(tls)) {
       LeaderCostTable table;
-      try (Mirror mirror = Mirror.builder().endpoints(cluster.getEndpoints()).connect()) {
+      try (Mirror mirror = Mirror.builder().endpoints(cluster.getEndpoints()).tls(tls).connect()) {
         CommitCostTable.loadRows(mirror);
         table = new LeaderCostTable(mirror.readFresh(_ -> 0).revision());
       }
@@ -133,11 +144,13 @@ public final class LeaderCostTable {
   /** One connection with its session. */
   private final class Client {
     private final RpcConnection connection;
+    private final EventLoop loop;
     private final long sessionId;
     private final TreeSet<Long> unansweredSequences = new TreeSet<>();
     private long lastSequence;
 
     Client(Environment environment, EventLoop loop, Endpoint leader) {
+      this.loop = loop;
       Hello hello = Hello.forClient(null, "load");
       connection =
           RpcConnection.connect(
@@ -157,6 +170,15 @@ public final class LeaderCostTable {
     }
 
     private void sendAttempt(Plan plan, long grantToken) {
+      long readRevision = revision;
+      if (DELAY_MICROS == 0) {
+        sendRequest(plan, readRevision, grantToken);
+      } else {
+        loop.schedule(1000L * DELAY_MICROS, () -> sendRequest(plan, readRevision, grantToken));
+      }
+    }
+
+    private void sendRequest(Plan plan, long readRevision, long grantToken) {
       long sequence = ++lastSequence;
       unansweredSequences.add(sequence);
       CommitRequest request =
@@ -164,7 +186,7 @@ public final class LeaderCostTable {
               new TransactionId(sessionId, sequence),
               unansweredSequences.first() - 1,
               List.of(),
-              revision,
+              readRevision,
               plan.keys(),
               plan.ranges(),
               List.of(),
@@ -195,6 +217,7 @@ public final class LeaderCostTable {
           conflictCount.incrementAndGet();
           sendAttempt(plan, conflict.grantToken());
         }
+        case Failure failure when failure.code() == ErrorCode.OVERLOADED -> startTransaction();
         default -> {
           System.err.println("a transaction failed: " + reply);
           Runtime.getRuntime().halt(1);
