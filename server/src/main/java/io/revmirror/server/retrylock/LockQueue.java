@@ -57,6 +57,9 @@ final class LockQueue {
   private long promotionNanos;
   private long promotionCount;
 
+  /** No contender has a shorter hold time. The one that set it may have left. */
+  private long minHoldNanos = Long.MAX_VALUE;
+
   /** The durations of the current cooldowns. */
   private final List<Long> cooldownsNanos = new ArrayList<>();
 
@@ -90,6 +93,7 @@ final class LockQueue {
 
   void addWaiter(LockWaiter waiter) {
     waiters.add(waiter);
+    recordContender(waiter.estimate);
   }
 
   /** Removes the oldest waiter, unless a promoted one has yet to release its locks. */
@@ -131,12 +135,21 @@ final class LockQueue {
     cooldownsNanos.remove(Long.valueOf(cooldownNanos));
   }
 
-  /** Returns the requests that wait for the lock's holder. */
-  List<RetryEstimate> listContenders() {
+  /**
+   * Returns the requests that wait for the lock's holder, and whose own retry lock would be shorter
+   * than {@code holdNanos}. Usually there is none, and then it does not pass over the queue.
+   */
+  List<RetryEstimate> listFasterContenders(long holdNanos) {
+    if (holdNanos <= minHoldNanos) {
+      return List.of();
+    }
     List<RetryEstimate> contenders = new ArrayList<>();
     deferredWrites.forEach(write -> contenders.add(write.estimate()));
     waiters.forEach(waiter -> contenders.add(waiter.estimate));
     lockRequests.stream().skip(1).forEach(request -> contenders.add(request.waiter().estimate));
+    minHoldNanos = Long.MAX_VALUE;
+    contenders.forEach(this::recordContender);
+    contenders.removeIf(contender -> contender.getHoldNanos() >= holdNanos);
     return contenders;
   }
 
@@ -157,6 +170,7 @@ final class LockQueue {
 
   void addRequest(LockRequest lockRequest) {
     lockRequests.add(lockRequest);
+    recordContender(lockRequest.waiter().estimate);
   }
 
   /** Returns the oldest request, unless it already holds the lock. */
@@ -209,6 +223,7 @@ final class LockQueue {
 
   void deferWrite(Operation write, RetryEstimate estimate) {
     deferredWrites.add(new DeferredWrite(write, estimate));
+    recordContender(estimate);
   }
 
   /** Returns false if {@code write} no longer waits here. */
@@ -232,5 +247,9 @@ final class LockQueue {
     lockedRange = null;
     deferredPosition = null;
     lockRequests.remove();
+  }
+
+  private void recordContender(RetryEstimate estimate) {
+    minHoldNanos = Math.min(minHoldNanos, estimate.getHoldNanos());
   }
 }

@@ -354,7 +354,8 @@ public final class RetryLockManager {
     for (LockQueue queue : holder.queues()) {
       if (endNanos - token > RetryEstimate.MIN_HOLD_NANOS) {
         long cooldownNanos =
-            policy.chargeHoldTime(estimate, token, endNanos, queue.listContenders());
+            policy.chargeHoldTime(
+                estimate, token, endNanos, queue.listFasterContenders(endNanos - token));
         startCooldown(queue, cooldownNanos);
         SpaceKey position = queue.deferredPosition;
         if (cooldownNanos > 0 && position != null) {
