@@ -126,7 +126,7 @@ public record CommitRequest(
         allowsDelayedReply,
         timing,
         reason,
-        hasAdmission ? Admission.readFrom(reader) : null,
+        hasAdmission ? Admission.readFrom(reader, version) : null,
         hasAdmission && reader.readBoolean(),
         hasAdmission && reader.readBoolean());
   }
@@ -159,7 +159,7 @@ public record CommitRequest(
       writer.writeBoolean(admission != null);
     }
     if (admission != null) {
-      admission.writeTo(writer);
+      admission.writeTo(writer, version);
       writer.writeBoolean(readsCatalog).writeBoolean(validatesOnlyRemovals);
     }
   }

@@ -29,7 +29,9 @@ final class WindowAdvertiser {
   /** The refusal of an expired request follows a new clock reading, which lets it be repeated. */
   void onRequest(Admission admission, long nowNanos) {
     int size =
-        admission.isBusy() ? allocator.allocateWindow(clientId, nowNanos) : advertised.size();
+        admission.isBusy()
+            ? allocator.allocateWindow(clientId, admission.hasBacklog(), nowNanos)
+            : advertised.size();
     if (size != advertised.size()
         || admission.isExpired(nowNanos)
         || nowNanos - advertised.clockNanos() > REFRESH_INTERVAL_NANOS) {

@@ -4,16 +4,20 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.revmirror.protocol.commit.CommitWindow;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /**
- * Divides a fixed number of transactions among the busy clients. That bounds every queue between a
- * body and its visibility, wherever the bottleneck is, and with it the age of reads. The size does
- * not depend on any measured delay. A client may use less of it. Thread-safe.
+ * Divides a fixed number of transactions among the clients that have a backlog. If the store is
+ * overloaded, all of them have one, and the total bounds every queue between a body and its
+ * visibility, and with it the age of reads. If only some clients are slow or distant, they have the
+ * total to themselves, because the others need no limit to keep up. The size does not depend on any
+ * measured delay. A client may use less of it. Thread-safe.
  *
- * <p>Each client gets an equal share, or its share of the previous interval's requests if that is
- * larger. So a batch job is not held to the rate of one mirror, and the shares sum to less than
- * twice the total. See journal/burst-admission.md.
+ * <p>Each busy client gets an equal share, or its share of the previous interval's requests if that
+ * is larger. So a batch job is not held to the rate of one mirror. See
+ * journal/admission-by-backlog.md.
  */
 final class WindowAllocator {
   /** Enough for 120,000 transactions a second at a latency of 7 ms, after rounding down. */
@@ -24,15 +28,19 @@ final class WindowAllocator {
   /** The requests of busy clients in one interval. */
   private static final class RequestCounts {
     private final Map<Long, Integer> countsByClientId = new HashMap<>();
+    private final Set<Long> backloggedClientIds = new HashSet<>();
     private int totalCount;
 
-    void addRequest(long clientId) {
+    void addRequest(long clientId, boolean hasBacklog) {
+      if (hasBacklog) {
+        backloggedClientIds.add(clientId);
+      }
       countsByClientId.merge(clientId, 1, Integer::sum);
       totalCount++;
     }
 
-    int getClientCount() {
-      return countsByClientId.size();
+    int getBackloggedClientCount() {
+      return backloggedClientIds.size();
     }
 
     int computeProportionalShare(long clientId) {
@@ -46,16 +54,18 @@ final class WindowAllocator {
   private long interval;
 
   /** Counts a request. Returns its client's window, rounded to three bits so it rarely changes. */
-  synchronized int allocateWindow(long busyClientId, long nowNanos) {
+  synchronized int allocateWindow(long busyClientId, boolean hasBacklog, long nowNanos) {
     long currentInterval = Math.floorDiv(nowNanos, INTERVAL_NANOS);
-    if (currentCounts.getClientCount() == 0 || currentInterval > interval) {
+    if (currentCounts.totalCount == 0 || currentInterval > interval) {
       previousCounts = currentInterval == interval + 1 ? currentCounts : new RequestCounts();
       currentCounts = new RequestCounts();
       interval = currentInterval;
     }
-    currentCounts.addRequest(busyClientId);
-    int equalShare =
-        TOTAL_SIZE / Math.max(previousCounts.getClientCount(), currentCounts.getClientCount());
+    currentCounts.addRequest(busyClientId, hasBacklog);
+    int backloggedClientCount =
+        Math.max(
+            previousCounts.getBackloggedClientCount(), currentCounts.getBackloggedClientCount());
+    int equalShare = TOTAL_SIZE / Math.max(1, backloggedClientCount);
     int share = Math.max(equalShare, previousCounts.computeProportionalShare(busyClientId));
     int step = Math.max(1, Integer.highestOneBit(share) / 4);
     return Math.clamp(share - share % step, CommitWindow.MIN_SIZE, CommitWindow.MAX_SIZE);

@@ -121,6 +121,6 @@ final class SyntheticRequests {
         true,
         TIMING,
         "",
-        new Admission(nanoClock.getAsLong() + TIMEOUT_NANOS, false));
+        new Admission(nanoClock.getAsLong() + TIMEOUT_NANOS, false, false));
   }
 }

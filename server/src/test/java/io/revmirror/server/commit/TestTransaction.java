@@ -109,7 +109,7 @@ final class TestTransaction {
   }
 
   TestTransaction expireAfter(Duration timeout) {
-    admission = new Admission(leader.getRuntime().nanoTime() + timeout.toNanos(), false);
+    admission = new Admission(leader.getRuntime().nanoTime() + timeout.toNanos(), false, false);
     return this;
   }
 

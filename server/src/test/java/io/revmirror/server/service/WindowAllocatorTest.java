@@ -12,39 +12,50 @@ class WindowAllocatorTest {
 
   @ParameterizedTest
   @CsvSource({"1, 512", "8, 128", "9, 112", "41, 24", "60, 16", "300, 16"})
-  void busyClientsShareOneTotal(int clientCount, int expectedSize) {
-    addBusyClients(clientCount);
+  void backloggedClientsShareOneTotal(int clientCount, int expectedSize) {
+    addBackloggedClients(clientCount);
 
-    assertThat(allocator.allocateWindow(0, 0)).isEqualTo(expectedSize);
+    assertThat(allocator.allocateWindow(0, true, 0)).isEqualTo(expectedSize);
   }
 
   @Test
   void clientCountsUntilTheEndOfTheNextInterval() {
-    addBusyClients(30);
+    addBackloggedClients(30);
 
-    assertThat(allocator.allocateWindow(0, MILLISECONDS.toNanos(499))).isEqualTo(32);
-    assertThat(allocator.allocateWindow(0, MILLISECONDS.toNanos(500))).isEqualTo(512);
+    assertThat(allocator.allocateWindow(0, true, MILLISECONDS.toNanos(499))).isEqualTo(32);
+    assertThat(allocator.allocateWindow(0, true, MILLISECONDS.toNanos(500))).isEqualTo(512);
   }
 
   @Test
   void clientWithMoreRequestsGetsItsProportionUntilItSendsFewer() {
     int writerId = 100;
-    addBusyClients(30);
+    addBackloggedClients(30);
     for (int count = 0; count < 10; count++) {
-      allocator.allocateWindow(writerId, 0);
+      allocator.allocateWindow(writerId, true, 0);
     }
 
     long secondIntervalNanos = MILLISECONDS.toNanos(250);
-    assertThat(allocator.allocateWindow(writerId, secondIntervalNanos)).isEqualTo(256);
+    assertThat(allocator.allocateWindow(writerId, true, secondIntervalNanos)).isEqualTo(256);
     for (int clientId = 0; clientId < 31; clientId++) {
-      assertThat(allocator.allocateWindow(clientId, secondIntervalNanos)).isEqualTo(32);
+      assertThat(allocator.allocateWindow(clientId, true, secondIntervalNanos)).isEqualTo(32);
     }
-    assertThat(allocator.allocateWindow(writerId, MILLISECONDS.toNanos(500))).isEqualTo(32);
+    assertThat(allocator.allocateWindow(writerId, true, MILLISECONDS.toNanos(500))).isEqualTo(32);
   }
 
-  private void addBusyClients(int clientCount) {
+  @ParameterizedTest
+  @CsvSource({"0, 512", "4, 256", "12, 80", "60, 16"})
+  void busyClientsThatKeepUpDoNotDivideTheTotal(int backloggedCount, int expectedSize) {
+    for (int clientId = 0; clientId < 60; clientId++) {
+      allocator.allocateWindow(clientId, clientId < backloggedCount, 0);
+    }
+
+    assertThat(allocator.allocateWindow(0, backloggedCount > 0, 0)).isEqualTo(expectedSize);
+    assertThat(allocator.allocateWindow(59, backloggedCount == 60, 0)).isEqualTo(expectedSize);
+  }
+
+  private void addBackloggedClients(int clientCount) {
     for (int clientId = 0; clientId < clientCount; clientId++) {
-      allocator.allocateWindow(clientId, 0);
+      allocator.allocateWindow(clientId, true, 0);
     }
   }
 }

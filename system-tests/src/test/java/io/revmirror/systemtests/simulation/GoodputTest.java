@@ -37,6 +37,7 @@ class GoodputTest {
   private final List<ErrorCode> failureCodes = new ArrayList<>();
   private SimulatedFleet fleet;
   private int savedCount;
+  private long maxLatencyNanos;
   private int keyCount;
   private double callsPerSecond;
 
@@ -108,6 +109,34 @@ class GoodputTest {
     assertThat(savedCount).isGreaterThan(850);
   }
 
+  @Test
+  void slowClientKeepsUpBesideManyBusyOnes() {
+    List<Machine> nodes = NODE_IDS.stream().map(fleet::getNodeMachine).toList();
+    List<Machine> machines = new ArrayList<>();
+    callsPerSecond = 100;
+    for (int index = 0; index < 40; index++) {
+      Machine machine = new Machine("app" + index, fleet.scheduler, fleet.network);
+      machines.add(machine);
+      scheduleCall(
+          machine,
+          fleet.configureBuilder(StoreClient.builder(), machine.startProcess()).connect(),
+          transaction -> transaction.put(("key/" + keyCount++).getBytes(UTF_8), new byte[1]));
+    }
+    runInterval(1);
+    // Every client then has 12 calls in flight. The first needs 60, which is twice an equal share.
+    long durationNanos = SECONDS.toNanos(60);
+    fleet.network.addFixedDelay(
+        machines.subList(1, 40), nodes, MILLISECONDS.toNanos(110), durationNanos);
+    fleet.network.addFixedDelay(
+        machines.subList(0, 1), nodes, MILLISECONDS.toNanos(590), durationNanos);
+    runInterval(6);
+    runInterval(1);
+
+    assertThat(maxLatencyNanos).isLessThan(MILLISECONDS.toNanos(1000));
+    assertThat(failureCodes).isEmpty();
+    assertThat(savedCount).isGreaterThan(3800);
+  }
+
   private void assertFullGoodput() {
     List<Integer> savedCounts = new ArrayList<>();
     for (int index = 0; index < 8; index++) {
@@ -140,6 +169,7 @@ class GoodputTest {
 
   private void runInterval(int seconds) {
     savedCount = 0;
+    maxLatencyNanos = 0;
     failureCodes.clear();
     fleet.runInterval(seconds);
   }
@@ -152,7 +182,10 @@ class GoodputTest {
               machine.getProcess(),
               () -> {
                 try {
+                  long startNanos = machine.getProcess().nanoTime();
                   client.write(body);
+                  maxLatencyNanos =
+                      Math.max(maxLatencyNanos, machine.getProcess().nanoTime() - startNanos);
                   savedCount++;
                 } catch (RevmirrorException e) {
                   failureCodes.add(e.getCode());

@@ -34,7 +34,7 @@ final class LeaderWindow {
   void followLeader(@Nullable RpcConnection leader) {
     ReceivedWindow received = windowsByConnection.get(leader);
     if (received != null) {
-      window.setCapacity(received.advertised().size());
+      window.setShare(received.advertised().size());
     }
   }
 
@@ -48,6 +48,7 @@ final class LeaderWindow {
     long intervalNanos = deadlineNanos - received.receivedNanos();
     return new Admission(
         received.advertised().clockNanos() + intervalNanos - intervalNanos / DRIFT_DIVISOR,
-        slots.reportBusyState());
+        slots.reportBusyState(),
+        window.hasBacklog());
   }
 }

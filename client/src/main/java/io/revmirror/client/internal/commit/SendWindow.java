@@ -1,5 +1,6 @@
 package io.revmirror.client.internal.commit;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.revmirror.client.RevmirrorException;
@@ -139,6 +140,9 @@ final class SendWindow {
     }
   }
 
+  /** A wait for the few round trips in which the limit grows is not yet a backlog. */
+  private static final long BACKLOG_WAIT_NANOS = MILLISECONDS.toNanos(50);
+
   private final ClientContext context;
   private final Queue<Slot> waitingSlots = new ArrayDeque<>();
 
@@ -182,9 +186,16 @@ final class SendWindow {
     return usedSize;
   }
 
-  void setCapacity(long newCapacity) {
+  /** See {@link Admission#hasBacklog}. */
+  synchronized boolean hasBacklog() {
+    Slot oldest = waitingSlots.peek();
+    return oldest != null && context.getNanoTime() - oldest.arrivalNanos > BACKLOG_WAIT_NANOS;
+  }
+
+  /** Applies the size of the leader's window. */
+  void setShare(long share) {
     synchronized (this) {
-      limit.setCapacity(newCapacity);
+      limit.setShare(share);
     }
     admitWaitingSlots();
   }

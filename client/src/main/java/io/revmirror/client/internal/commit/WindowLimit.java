@@ -31,12 +31,20 @@ final class WindowLimit {
   /** The same for a rise above the floor. It outlasts a burst, and ends any underestimate. */
   private static final long BASE_DRIFT_NANOS = SECONDS.toNanos(30);
 
+  /** The leader's total is sized for clients whose fastest call takes at most this long. */
+  private static final long NEARBY_LATENCY_NANOS = MILLISECONDS.toNanos(10);
+
   private static final int MEAN_SMOOTHING_CALLS = 16;
   private static final double MAX_DECREASE_PER_CALL = 0.5;
 
   private final long initialSize;
   private final int floorDivisor;
-  private long capacity;
+  private final long maxCapacity;
+  private long share;
+
+  /** The client's distance. It never rises, so that a queue cannot enlarge the capacity. */
+  private long minLatencyNanos;
+
   private double size;
   private long peakUsedSize;
   private long meanLatencyNanos;
@@ -45,27 +53,29 @@ final class WindowLimit {
 
   /**
    * Creates a limit that has {@code initialSize} after an idle period, and whose floor is {@code
-   * capacity / floorDivisor}.
+   * getCapacity() / floorDivisor}.
    */
-  WindowLimit(long capacity, long initialSize, int floorDivisor) {
-    this.capacity = capacity;
+  WindowLimit(long maxCapacity, long initialSize, int floorDivisor) {
+    this.maxCapacity = maxCapacity;
+    share = maxCapacity;
     this.initialSize = initialSize;
     this.floorDivisor = floorDivisor;
     size = (double) initialSize;
   }
 
+  /** Returns the share, enlarged so that a distant client gets the rate of a nearby one. */
   long getCapacity() {
-    return capacity;
+    return Math.min(maxCapacity, share * Math.max(1, minLatencyNanos / NEARBY_LATENCY_NANOS));
   }
 
   long getSize() {
-    return Math.min(capacity, Math.round(size));
+    return Math.min(getCapacity(), Math.round(size));
   }
 
-  /** A larger capacity, such as that of a new leader, does not raise the limit by itself. */
-  void setCapacity(long newCapacity) {
-    capacity = newCapacity;
-    size = Math.min(size, (double) Math.max(initialSize, capacity));
+  /** A larger share, such as that of a new leader, does not raise the limit by itself. */
+  void setShare(long newShare) {
+    share = newShare;
+    size = Math.min(size, (double) Math.max(initialSize, getCapacity()));
   }
 
   void recordUsedSize(long usedSize) {
@@ -77,6 +87,8 @@ final class WindowLimit {
    * Unless the client {@code hasQueue}, it is not overloaded, and the limit does not fall.
    */
   void recordSavedCall(long callSize, long latencyNanos, boolean hasQueue, long nowNanos) {
+    minLatencyNanos = minLatencyNanos == 0 ? latencyNanos : Math.min(minLatencyNanos, latencyNanos);
+    long capacity = getCapacity();
     double floor = Math.max(1, (double) capacity / floorDivisor);
     updateBaseLatency(latencyNanos, /* isAtFloor= */ size <= floor + callSize, nowNanos);
     double budgetNanos = MIN_QUEUEING_BUDGET_NANOS + baseLatencyNanos / 2.0;

@@ -74,7 +74,7 @@ class ClientSessionTest {
 
   private CommitRequest createRequest() {
     return session.createRequest(
-        second, PAYLOAD, 0, Conflict.NO_GRANT, false, new Admission(0, false));
+        second, PAYLOAD, 0, Conflict.NO_GRANT, false, new Admission(0, false, false));
   }
 
   private void countTicks(long tickCount) {

@@ -53,6 +53,27 @@ class WindowLimitTest {
   }
 
   @Test
+  void distantClientGetsTheRateOfANearbyOneFromItsShare() {
+    window.setShare(16);
+    delayNanos = MILLISECONDS.toNanos(100);
+    startThreads();
+    measureSecondAfter(700);
+
+    assertThat(latenciesMillis.getCount()).as("16 calls in each 10 ms").isBetween(1400L, 1700L);
+  }
+
+  @Test
+  void laterDelayDoesNotEnlargeTheShare() {
+    window.setShare(16);
+    startThreads();
+    cluster.scheduler.runForMillis(100);
+    delayNanos = MILLISECONDS.toNanos(100);
+    measureSecondAfter(60_000);
+
+    assertThat(latenciesMillis.getCount()).isBetween(140L, 170L);
+  }
+
+  @Test
   void clientThatBecomesDistantDuringAnOverloadRegainsItsCapacity() {
     startThreads();
     cluster.scheduler.runForMillis(1000);
@@ -74,7 +95,7 @@ class WindowLimitTest {
 
   @Test
   void delayDoesNotLimitAClientWithoutAQueue() {
-    window.setCapacity(32);
+    window.setShare(32);
     for (int threadIndex = 0; threadIndex < 20; threadIndex++) {
       startCall();
     }
@@ -87,7 +108,7 @@ class WindowLimitTest {
 
   @Test
   void callsThatWaitForAHotEntryWithoutANoticeDoNotFillTheFloor() {
-    window.setCapacity(32);
+    window.setShare(32);
     for (int index = 0; index < 7; index++) {
       SendWindow.Slot waiting = window.requestSlot(1, SECONDS.toNanos(10));
       waiting.markSent();
@@ -102,14 +123,29 @@ class WindowLimitTest {
   }
 
   @Test
+  void onlyALastingWaitIsABacklog() {
+    delayNanos = MILLISECONDS.toNanos(100);
+    startThreads();
+    cluster.scheduler.runForMillis(40);
+    assertThat(window.hasBacklog()).isFalse();
+
+    cluster.scheduler.runForMillis(20);
+    assertThat(window.hasBacklog()).isTrue();
+
+    isRepeating = false;
+    cluster.scheduler.runForMillis(1000);
+    assertThat(window.hasBacklog()).isFalse();
+  }
+
+  @Test
   void largerCapacityOfANewLeaderReleasesNothingBeforeAReply() {
-    window.setCapacity(32);
+    window.setShare(32);
     startThreads();
     cluster.scheduler.runForMillis(500);
     delayNanos = SECONDS.toNanos(2);
     cluster.scheduler.runForMillis(100);
 
-    window.setCapacity(CommitWindow.MAX_SIZE);
+    window.setShare(CommitWindow.MAX_SIZE);
 
     assertThat(window.getUsedSize()).isEqualTo(32);
   }
