@@ -26,7 +26,7 @@ The log holds the result, so no format changes. The first version gave a changed
 
 A model then found four faults in it. A guest that was activated while an employee was removed inherited the employee's marker on `"active":true`, so removing the inactive guest deleted the active one.
 A changed object now gets no marker for a member whose marked values differ between the objects at its path. A put of exactly 1 MiB was refused, a huge exponent threw, and escapes in names were rewritten;
-each of those values is now stored as it was put, without markers. Still open: an older client that replaces an element by one of another subtype, while no other element shows that subtype's default.
+each of those values is now stored as it was put, without markers. [Later fixes](bug-markers-outlive-edits.md) bound markers to their subtype, and replaced the trees by offsets.
 
 ## Cost
 

@@ -25,7 +25,7 @@ The first version refused two valid rows: an enum as a subtype, which it wrote w
 nine unusual classes with both this library and 0.6.0 showed them.
 
 **What remains.** An integer for an `Instant` is read in the mapper's unit, so epoch milliseconds under a mapper of seconds give a year beyond 50,000; the default mapper refuses integers.
-An enum inside a value declared as `Object` is queried in the default encoding; `QueryValuesTest` has the expected failure.
+[A later fix](bug-lenient-dates-and-open-types.md) covers an enum inside a value declared as `Object`.
 
 **Cost.** A row that differs from the mapper's encoding, and whose type id is neither listed nor a class name, decodes that value twice. A put of a `JsonNode` now decodes and compares its row.
 

@@ -30,8 +30,7 @@ The marker puts it in both, without a change to the protocol, to schemas or to w
 - A merge keeps the marker of each unchanged member, and the leader [restores those that an older client drops](bug-implied-markers.md).
 - A missing, a null and a marked member are equal. Otherwise values compare as before, so `false` still differs from a missing member.
 - A typed table completes and marks the argument too. It therefore matches unmarked elements in either form, and in the mixed forms that merges left.
-- Without a class and without markers, a removal that finds only an element with further `false`, 0 or empty members is refused.
-- An increment, patch or set update removes the markers on its path.
+- An update that could mean an unmarked element is refused, and [a marker holds only for its value and subtype](bug-markers-outlive-edits.md).
 
 The first version marked every omitted member. An existing test showed the mistake: `NON_DEFAULT` on a field omits `false` even if the field starts as true, and
 the marked element then equaled `{}`, the opposite value. The second version also marked a member whose omission decodes to null, which [equated a boxed 0 with null](bug-implied-markers.md).
@@ -41,12 +40,7 @@ but this library connects only to newer nodes.
 
 ## What remains
 
-- An untyped removal of `{"user":"bob"}` misses an unmarked `{"user":"bob","active":true}` without an error, and an untyped addition duplicates any unmarked complete element. Such elements come from 0.6.0, or from a copy through a tree. The documented repair marks them.
-- A textual edit that changes a marked value and keeps the spaces leaves an element that equals the one without that member.
-- A change of an object's type id through a tree or an older client keeps its markers, although the new subtype may have other defaults.
-- A typed addition does not complete a subtype that is selected only by class name or by default typing.
-
-`ImpliedMembersTest` has an expected failure for each.
+See [the later fixes](bug-markers-outlive-edits.md#what-remains).
 
 ## Cost
 
@@ -59,5 +53,5 @@ but this library connects only to newer nodes.
 | A record with two omitted members | 1,421, 54 | 1,947, 6,044 | 2,762, 9,239 | 5,987, 12,077 |
 | A set of 1,000 records, in µs | 208, 219 | 792, 1,008 | 1,292, 1,923 | 8,098, 9,167 |
 
-Each put encodes once more to learn whether anything is omitted. A row with omitted members is larger, and the record decoder now accepts it.
+Each put encoded once more to learn whether anything is omitted; [the read-back now tells that](typed-put-cost.md). A row with omitted members is larger, and the record decoder now accepts it.
 A replacement no longer costs a `StoreClient` a request for the catalog.

@@ -88,7 +88,7 @@ class StoreNodeTest {
 
   @Test
   void onlyThePutOfAnOlderClientKeepsTheMarkersOfImpliedMembers() throws IOException {
-    byte[] marked = Keys.fromString("{\"members\":[{\"active\"  :true}]}");
+    byte[] marked = Keys.fromString("{\"members\":[{\"active\"   :true}]}");
     byte[] unmarked = Keys.fromString("{\"members\":[{\"active\":true}]}");
     Hello olderHello = Hello.forClient(null, "older").withWireVersion(WireVersion.V0_6_0);
     StoreNode.format(CONFIG, disk, UUID.randomUUID());

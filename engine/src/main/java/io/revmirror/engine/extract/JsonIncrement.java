@@ -13,26 +13,13 @@ import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.Limits;
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Adds to an integer member of a JSON value. It leaves every other byte unchanged, except that the
- * member and its parents lose their {@link ImpliedMarker}.
- */
+/** Adds to an integer member of a JSON value. It leaves every other byte unchanged. */
 public final class JsonIncrement {
-  /**
-   * Replaces the bytes in [start, end) with {@code text}.
-   *
-   * @param valueOffsets the ascending offsets of the values of the members on the path
-   */
-  private record Edit(int start, int end, String text, Deque<Integer> valueOffsets) {
-    Edit(int start, int end, String text) {
-      this(start, end, text, new ArrayDeque<>(2));
-    }
-  }
+  /** Replaces the bytes in [start, end) with {@code text}. */
+  private record Edit(int start, int end, String text) {}
 
   private static final Pattern FROM_ARRAY_INDEX = Pattern.compile("/[0-9]+/.*", Pattern.DOTALL);
 
@@ -51,17 +38,8 @@ public final class JsonIncrement {
     try {
       JsonPointer path = compilePointer(pointer);
       Edit edit = StrictJson.parseDocument(document, parser -> findEdit(parser, path, delta));
-      ByteWriter writer = new ByteWriter(document.length + edit.text().length());
-      int copiedEnd = 0;
-      for (int valueOffset : edit.valueOffsets()) {
-        if (ImpliedMarker.isMarked(document, valueOffset)) {
-          int markerOffset = ImpliedMarker.getMarkerOffset(valueOffset);
-          writer.writeRaw(document, copiedEnd, markerOffset - copiedEnd);
-          copiedEnd = markerOffset + ImpliedMarker.TEXT.length();
-        }
-      }
-      return writer
-          .writeRaw(document, copiedEnd, edit.start() - copiedEnd)
+      return new ByteWriter(document.length + edit.text().length())
+          .writeRaw(document, 0, edit.start())
           .writeRaw(edit.text().getBytes(UTF_8))
           .writeRaw(document, edit.end(), document.length - edit.end())
           .toByteArray();
@@ -132,9 +110,7 @@ public final class JsonIncrement {
       separator = ",";
       parser.nextToken();
       if (path.matchesProperty(name)) {
-        int valueOffset = StrictJson.getTokenOffset(parser);
         edit = findEdit(parser, path.tail(), delta);
-        edit.valueOffsets().addFirst(valueOffset);
       } else {
         parser.skipChildren();
       }

@@ -9,26 +9,49 @@ import io.revmirror.engine.model.Limits;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A mutable JSON value, which {@link JsonEquality} compares. Encoding keeps the order of members,
- * every scalar's bytes and each {@link ImpliedMarker}, but no other spaces.
+ * every scalar's bytes and each valid {@link ImpliedMarker}, but no other spaces.
  */
 sealed interface JsonTree {
-  /** {@code requiredNames} are the names of the members that are neither null nor implied. */
-  record JsonObject(Map<String, JsonTree> members, Set<String> requiredNames) implements JsonTree {
+  /**
+   * An object.
+   *
+   * @param requiredNames the names of the members that are neither null nor implied
+   * @param markers the valid markers, by member name
+   */
+  record JsonObject(
+      Map<String, JsonTree> members, Set<String> requiredNames, Map<String, ImpliedMarker> markers)
+      implements JsonTree {
     JsonObject() {
-      this(new LinkedHashMap<>(), new LinkedHashSet<>());
+      this(new LinkedHashMap<>(), new LinkedHashSet<>(), new HashMap<>());
     }
 
-    void putMember(String name, JsonTree value, boolean isImplied) {
+    JsonTree getMember(String name) {
+      return members.getOrDefault(name, Scalar.NULL);
+    }
+
+    boolean isImplied(String name) {
+      return markers.get(name) == ImpliedMarker.DEFAULT_VALUE;
+    }
+
+    boolean isTypeId(String name) {
+      return markers.get(name) == ImpliedMarker.TYPE_ID;
+    }
+
+    void putMember(String name, JsonTree value, @Nullable ImpliedMarker marker) {
       members.put(name, value);
-      if (isImplied || value.getToken() == JsonToken.VALUE_NULL) {
+      markers.compute(name, (_, _) -> marker);
+      if (marker == ImpliedMarker.DEFAULT_VALUE || value.getToken() == JsonToken.VALUE_NULL) {
         requiredNames.remove(name);
       } else {
         requiredNames.add(name);
@@ -38,6 +61,15 @@ sealed interface JsonTree {
     void removeMember(String name) {
       members.remove(name);
       requiredNames.remove(name);
+      markers.remove(name);
+    }
+
+    /** Unmarks the members at any depth, because another subtype can have other defaults. */
+    void removeMarkers() {
+      forEachObject(
+          object ->
+              List.copyOf(object.markers.keySet())
+                  .forEach(name -> object.putMember(name, object.getMember(name), null)));
     }
   }
 
@@ -46,6 +78,9 @@ sealed interface JsonTree {
   /** The value at [start, end) of {@code document}. */
   record Scalar(JsonToken token, String canonicalText, byte[] document, int start, int end)
       implements JsonTree {
+    static final Scalar NULL =
+        new Scalar(JsonToken.VALUE_NULL, "null", Keys.fromString("null"), 0, "null".length());
+
     @Override
     public boolean equals(Object other) {
       return other instanceof Scalar scalar
@@ -72,22 +107,30 @@ sealed interface JsonTree {
     };
   }
 
+  /** Passes {@code action} each object in this value, before its members. */
+  default void forEachObject(Consumer<JsonObject> action) {
+    if (this instanceof JsonObject object) {
+      action.accept(object);
+      object.members().values().forEach(member -> member.forEachObject(action));
+    } else if (this instanceof JsonArray(List<JsonTree> elements)) {
+      elements.forEach(element -> element.forEachObject(action));
+    }
+  }
+
   default byte[] encodeDocument() {
+    return encodeValue(this, 1);
+  }
+
+  private static byte[] encodeValue(JsonTree value, int depth) {
     ByteWriter writer = new ByteWriter();
-    writeValue(this, writer, 1);
+    writeValue(value, writer, depth);
     return writer.toByteArray();
   }
 
   private static JsonTree readValue(JsonParser parser, byte[] document) throws IOException {
     JsonToken token = parser.currentToken();
     if (token == JsonToken.START_OBJECT) {
-      JsonObject object = new JsonObject();
-      for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-        parser.nextToken();
-        boolean isImplied = ImpliedMarker.isMarked(document, StrictJson.getTokenOffset(parser));
-        object.putMember(name, readValue(parser, document), isImplied);
-      }
-      return object;
+      return readObject(parser, document);
     }
     if (token == JsonToken.START_ARRAY) {
       List<JsonTree> elements = new ArrayList<>();
@@ -110,6 +153,30 @@ sealed interface JsonTree {
         end);
   }
 
+  private static JsonObject readObject(JsonParser parser, byte[] document) throws IOException {
+    JsonObject object = new JsonObject();
+    boolean hasEditedTypeId = false;
+    for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+      parser.nextToken();
+      int start = StrictJson.getTokenOffset(parser);
+      JsonTree member = readValue(parser, document);
+      ImpliedMarker marker = ImpliedMarker.findMarker(document, start);
+      if (marker != null) {
+        int end =
+            member instanceof Scalar scalar ? scalar.end() : StrictJson.getTokenOffset(parser) + 1;
+        if (!marker.isValid(document, start, end)) {
+          hasEditedTypeId |= marker == ImpliedMarker.TYPE_ID;
+          marker = null;
+        }
+      }
+      object.putMember(name, member, marker);
+    }
+    if (hasEditedTypeId) {
+      object.removeMarkers();
+    }
+    return object;
+  }
+
   /** {@link BigDecimal#stripTrailingZeros} would take quadratic time. */
   private static String formatNumber(BigDecimal number) {
     String digits = number.unscaledValue().toString();
@@ -128,17 +195,21 @@ sealed interface JsonTree {
     }
     int startSize = writer.getSize();
     switch (value) {
-      case JsonObject(Map<String, JsonTree> members, Set<String> requiredNames) -> {
+      case JsonObject(Map<String, JsonTree> members, _, Map<String, ImpliedMarker> markers) -> {
         writer.writeByte('{');
         members.forEach(
             (name, member) -> {
               writeSeparator(writer, startSize);
               writer.writeByte('"').writeRaw(JsonStringEncoder.getInstance().quoteAsUTF8(name));
               writer.writeByte('"');
-              if (!requiredNames.contains(name) && member.getToken() != JsonToken.VALUE_NULL) {
-                writer.writeRaw(Keys.fromString(ImpliedMarker.TEXT));
+              ImpliedMarker marker = markers.get(name);
+              if (marker == null) {
+                writeValue(member, writer.writeByte(':'), depth + 1);
+              } else {
+                byte[] json = encodeValue(member, depth + 1);
+                writer.writeRaw(Keys.fromString(marker.formatMarker(json, 0, json.length)));
+                writer.writeByte(':').writeRaw(json);
               }
-              writeValue(member, writer.writeByte(':'), depth + 1);
             });
         writer.writeByte('}');
       }

@@ -7,6 +7,7 @@ import io.revmirror.engine.model.Keys;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * malformed, or if a member on the way has another type than it needs.
  */
 public final class JsonUpdates {
-  private static final JsonTree NULL = JsonTree.parseDocument(Keys.fromString("null"));
+  private static final JsonTree NULL = JsonTree.Scalar.NULL;
 
   private JsonUpdates() {}
 
@@ -34,7 +35,12 @@ public final class JsonUpdates {
         () -> mergePatch(parseValue(value), changes).encodeDocument());
   }
 
-  /** Appends {@code element} to the array at {@code pointer}, unless it has an equal one. */
+  /**
+   * Appends {@code element} to the array at {@code pointer}, unless it has an equal one.
+   *
+   * @throws InvalidValueException if no class has completed {@code element}, and a stored one may
+   *     be the same object with its false, zero and empty members
+   */
   public static byte[] addToSet(
       byte[] key, byte @Nullable [] value, String pointer, byte[] element) {
     return describeFailure(
@@ -46,7 +52,13 @@ public final class JsonUpdates {
           UnaryOperator<JsonTree> edit =
               member -> {
                 List<JsonTree> elements = getElements(member);
-                if (elements.stream().noneMatch(stored -> JsonEquality.isEqual(stored, added))) {
+                if (findElement(elements, stored -> JsonEquality.EXACT.isEqual(stored, added))
+                    < 0) {
+                  if (!isCompleted(element)) {
+                    checkUnambiguous(
+                        elements,
+                        stored -> JsonEquality.IGNORING_ZERO_VALUES.isEqual(stored, added));
+                  }
                   elements.add(added);
                 }
                 return new JsonArray(elements);
@@ -59,8 +71,8 @@ public final class JsonUpdates {
   /**
    * Removes every element that equals {@code element}. It creates no member and no row.
    *
-   * @throws InvalidValueException if no element is equal, but one may be the same object with its
-   *     default values stored
+   * @throws InvalidValueException if an element that would stay may be the same object, and differ
+   *     only in default values
    */
   public static byte @Nullable [] removeFromSet(
       byte[] key, byte @Nullable [] value, String pointer, byte[] element) {
@@ -70,11 +82,31 @@ public final class JsonUpdates {
           JsonPointer path = JsonIncrement.compilePointer(pointer);
           List<JsonTree> elements = getElements(findMember(root, path));
           JsonTree removed = parseValue(element);
-          if (elements.removeIf(stored -> JsonEquality.isEqual(stored, removed))) {
+          boolean isTyped = isCompleted(element);
+          int index = findElement(elements, stored -> JsonEquality.EXACT.isEqual(stored, removed));
+          if (index >= 0) {
+            // Without a class, the markers of that element identify its forms without markers.
+            JsonTree match = isTyped ? removed : elements.get(index);
+            Predicate<JsonTree> isRemoved =
+                stored ->
+                    JsonEquality.EXACT.isEqual(stored, removed)
+                        || JsonEquality.EXACT.isEqual(stored, match);
+            checkUnambiguous(
+                elements,
+                stored ->
+                    JsonEquality.IGNORING_ZERO_VALUES.isEqual(stored, removed)
+                        && JsonEquality.IGNORING_ZERO_VALUES.isEqual(stored, match)
+                        && !isRemoved.test(stored));
+            elements.removeIf(isRemoved);
             return Optional.of(
                 replaceMember(root, path, _ -> new JsonArray(elements)).encodeDocument());
           }
-          checkUnambiguous(elements, removed);
+          if (!isTyped) {
+            JsonEquality.makeZeroValuesOptional(removed);
+          }
+          JsonEquality equality =
+              isTyped ? JsonEquality.IGNORING_OUTER_MEMBERS : JsonEquality.IGNORING_ANY_MEMBERS;
+          checkUnambiguous(elements, stored -> equality.isEqual(stored, removed));
           return Optional.empty();
         };
     return describeFailure("remove from", pointer, key, removal).orElse(value);
@@ -91,7 +123,7 @@ public final class JsonUpdates {
           JsonPointer path = JsonIncrement.compilePointer(pointer);
           JsonTree operand = parseValue(expected);
           JsonTree member = findMember(root, path);
-          return JsonEquality.isEqual(member, operand)
+          return JsonEquality.EXACT.isEqual(member, operand)
               || (operand.equals(NULL) && isImplied(root, path));
         });
   }
@@ -106,17 +138,29 @@ public final class JsonUpdates {
     }
     JsonObject object = requireObject(root, path);
     String name = path.getMatchingProperty();
-    return !object.requiredNames().contains(name)
-        || isImplied(getMember(object, name), path.tail());
+    return !object.requiredNames().contains(name) || isImplied(object.getMember(name), path.tail());
   }
 
-  private static void checkUnambiguous(List<JsonTree> elements, JsonTree removed) {
+  private static boolean isCompleted(byte[] operand) {
+    return Keys.hasPrefix(operand, Keys.fromString(ImpliedMarker.OPERAND_PREFIX));
+  }
+
+  /** Returns the index of the first element that {@code isMatch} accepts, or -1. */
+  private static int findElement(List<JsonTree> elements, Predicate<JsonTree> isMatch) {
     for (int index = 0; index < elements.size(); index++) {
-      if (JsonEquality.isEqualWithoutDefaults(elements.get(index), removed)) {
-        throw new InvalidValueException(
-            "no element is equal, but element %d differs only in members that are false, 0 or empty and that the argument lacks; pass those members with their values to remove it, or as null to keep it"
-                .formatted(index));
+      if (isMatch.test(elements.get(index))) {
+        return index;
       }
+    }
+    return -1;
+  }
+
+  private static void checkUnambiguous(List<JsonTree> elements, Predicate<JsonTree> isAmbiguous) {
+    int index = findElement(elements, isAmbiguous);
+    if (index >= 0) {
+      throw new InvalidValueException(
+          "element %d differs only in members that it or the argument lacks, which may be default values; pass that element as stored to select it, its further members as null to select another, or a typed table whose class has all its members"
+              .formatted(index));
     }
   }
 
@@ -134,6 +178,12 @@ public final class JsonUpdates {
       return patch;
     }
     JsonObject result = target instanceof JsonObject object ? object : new JsonObject();
+    if (changes.members().keySet().stream()
+        .anyMatch(
+            name ->
+                result.isTypeId(name) && !result.getMember(name).equals(changes.getMember(name)))) {
+      result.removeMarkers();
+    }
     changes
         .members()
         .forEach(
@@ -142,7 +192,9 @@ public final class JsonUpdates {
                 result.removeMember(name);
               } else {
                 result.putMember(
-                    name, mergePatch(getMember(result, name), change), /* isImplied= */ false);
+                    name,
+                    mergePatch(result.getMember(name), change),
+                    result.isTypeId(name) ? ImpliedMarker.TYPE_ID : null);
               }
             });
     return result;
@@ -155,7 +207,7 @@ public final class JsonUpdates {
     JsonTree child =
         root instanceof JsonArray(List<JsonTree> elements)
             ? elements.get(requireIndex(elements, path))
-            : getMember(requireObject(root, path), path.getMatchingProperty());
+            : requireObject(root, path).getMember(path.getMatchingProperty());
     return findMember(child, path.tail());
   }
 
@@ -173,7 +225,7 @@ public final class JsonUpdates {
     JsonObject object = root.equals(NULL) ? new JsonObject() : requireObject(root, path);
     String name = path.getMatchingProperty();
     object.putMember(
-        name, replaceMember(getMember(object, name), path.tail(), edit), /* isImplied= */ false);
+        name, replaceMember(object.getMember(name), path.tail(), edit), /* marker= */ null);
     return object;
   }
 
@@ -185,10 +237,6 @@ public final class JsonUpdates {
       throw StrictJson.createTypeError("the member", member.getToken(), "array");
     }
     return new ArrayList<>();
-  }
-
-  private static JsonTree getMember(JsonObject object, String name) {
-    return object.members().getOrDefault(name, NULL);
   }
 
   private static JsonObject requireObject(JsonTree parent, JsonPointer path) {

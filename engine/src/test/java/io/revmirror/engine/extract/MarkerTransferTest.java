@@ -1,14 +1,18 @@
 package io.revmirror.engine.extract;
 
+import static io.revmirror.engine.extract.MarkedJson.toJson;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.engine.model.Limits;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** In the table, {@code '} stands for a double quote, and {@code =} for a marked colon. */
+/** The table holds {@link MarkedJson}. */
 class MarkerTransferTest {
   @ParameterizedTest
   @CsvSource(
@@ -28,12 +32,17 @@ class MarkerTransferTest {
           {'a'=true}                             | text
           x'=true                                | {'a':true}
           [{'t':1,'a'=true},{'t':2,'a'=false}] | [{'t':2,'a':true}]
-          {'a'=0}                              | {'a':0,'b':1e9999999999}
-          {'a'=0}                              | {'a':0,'b\\/':1}
+          [{'t'~'x','u':1,'a'=true}]           | [{'t'~'x','u':2,'a'=true}]
+          [{'t'~'x','u':1,'a'=true}]           | [{'t':'y','u':1,'a':true}]
+          [{'t'~'x','p':{'a'=true}}]           | [{'t':'y','p':{'a':true}}]
+          [{'t'~'x','a'=true},{'t'~'y','a'=false}] | [{'t'~'y','a':true},{'t'~'x','a'=true,'u':1}]
+          [['x',{'a'=true}]]                   | [['y',{'a':true}]]
+          {'a'=0}                              | {'a'=0,'b':1e9999999999}
+          {'a'=0}                              | {'a'=0,'b\\/':1}
           """)
   void unchangedMembersOfACompactValueKeepTheirMarkers(String previous, String expected) {
     byte[] previousValue = toJson(previous);
-    byte[] value = toJson(expected.replace('=', ':'));
+    byte[] value = toJson(expected.replace('=', ':').replace('~', ':'));
     byte[] stored =
         MarkerTransfer.mayLackMarkers(previousValue, value)
             ? MarkerTransfer.restoreMarkers(previousValue, value)
@@ -42,14 +51,22 @@ class MarkerTransferTest {
   }
 
   @Test
+  @Timeout(20)
+  void manyObjectsAndManyMarkersTakeLinearTime() {
+    String members =
+        IntStream.range(0, 30_000).mapToObj("'m%d'  :0"::formatted).collect(joining(","));
+    byte[] previous = toJson("[{'a'=0," + members + "}," + "{'a'  :0},".repeat(40_000) + "0]");
+    byte[] value = toJson("[" + "{'a':0,'b':1},".repeat(60_000) + "0]");
+
+    assertThat(MarkerTransfer.restoreMarkers(previous, value).length)
+        .isEqualTo(value.length + 2 * 60_000);
+  }
+
+  @Test
   void markersNeverMakeAValueExceedItsLimit() {
     byte[] value = toJson("{'a':0,'b':'" + "x".repeat(Limits.MAX_VALUE_BYTES - 14) + "'}");
 
     assertThat(MarkerTransfer.restoreMarkers(toJson("{'a'=0}"), value).length)
         .isEqualTo(Limits.MAX_VALUE_BYTES);
-  }
-
-  private static byte[] toJson(String text) {
-    return text.replace('\'', '"').replace("=", "  :").getBytes(UTF_8);
   }
 }

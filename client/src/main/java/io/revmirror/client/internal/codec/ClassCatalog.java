@@ -3,6 +3,7 @@ package io.revmirror.client.internal.codec;
 import io.revmirror.client.internal.codec.ClassDescription.Property;
 import io.revmirror.client.internal.codec.decoder.TypeDescription;
 import io.revmirror.client.internal.codec.decoder.TypeDescription.BeanType;
+import java.io.IOException;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.LinkedHashSet;
@@ -79,6 +80,15 @@ final class ClassCatalog {
       return binding.createInspector().describeType(type);
     } catch (IllegalArgumentException _) {
       return new TypeDescription.ScalarType(Object.class);
+    }
+  }
+
+  /** Returns whether default typing gives the values of {@code type} a type id. */
+  boolean hasDefaultTypeId(Type type) {
+    try {
+      return binding.createInspector().hasDefaultTypeId(type);
+    } catch (IOException | RuntimeException _) {
+      return false; // The mapper cannot read the type at all.
     }
   }
 

@@ -4,6 +4,7 @@ import io.revmirror.client.internal.codec.ClassDescription.Property;
 import io.revmirror.client.internal.codec.JsonTree.ArrayTree;
 import io.revmirror.client.internal.codec.JsonTree.ObjectTree;
 import io.revmirror.client.internal.codec.JsonTree.Scalar;
+import io.revmirror.engine.extract.ImpliedMarker;
 import java.io.IOException;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,10 @@ final class ImpliedMembers {
 
     Encodings getElement(int index) {
       return new Encodings(configured.getElement(index), complete.getElement(index));
+    }
+
+    Encodings map(UnaryOperator<JsonTree> mapper) {
+      return new Encodings(mapper.apply(configured), mapper.apply(complete));
     }
 
     boolean isOmitted() {
@@ -93,21 +99,30 @@ final class ImpliedMembers {
     if (binding.hasRootName()) {
       encodings = encodings.getMember(encodings.complete().members().keySet().iterator().next());
     }
+    // Default typing wraps a value only where its declared type is known to the writer.
+    String typeId = value.getClass().getName();
+    if (operand.getElement(0).equals(new Scalar(typeId, true))
+        && encodings.complete() instanceof ObjectTree) {
+      encodings = encodings.map(tree -> new ArrayTree(List.of(operand.getElement(0), tree)));
+    } else if (operand.members().containsKey(typeId)
+        && !encodings.complete().members().containsKey(typeId)) {
+      encodings = encodings.map(tree -> new ObjectTree(Map.of(typeId, tree)));
+    }
     JsonTree completed = members.completeValue(operand, encodings, /* isRepeated= */ false);
     MarkerCandidates.ValueCheck check =
         tree -> members.isSameValue(value, binding.readValue(JsonText.writeTree(tree), type));
     return check.isSameValue(completed)
-        ? members.removeAmbiguousNulls(
+        ? members.markAmbiguousNulls(
             completed, members.candidates.markMembers(completed, check), value, type)
         : operand;
   }
 
   /**
-   * Returns {@code marked} without each added null for which the mapper would also omit another
-   * value, such as a boxed 0. The leader then refuses a removal that could mean either.
+   * Returns {@code marked} with a marker on each added null for which the mapper would also omit
+   * another value, such as a boxed 0. The leader then refuses a removal that could mean either.
    */
-  private JsonTree removeAmbiguousNulls(
-      JsonTree completed, JsonTree marked, Object value, Type type) throws IOException {
+  private JsonTree markAmbiguousNulls(JsonTree completed, JsonTree marked, Object value, Type type)
+      throws IOException {
     JsonTree result = marked;
     for (MemberName member : addedNulls) {
       byte[] configured = binding.writeValue(value, Inclusion.CONFIGURED);
@@ -118,7 +133,7 @@ final class ImpliedMembers {
           if (decoded != null
               && Arrays.equals(configured, binding.writeValue(decoded, Inclusion.CONFIGURED))
               && !isSameValue(value, decoded)) {
-            result = replaceNulls(result, member, Scalar.ABSENT);
+            result = replaceNulls(result, member, Scalar.NULL);
             break;
           }
         } catch (IOException _) {
@@ -129,6 +144,7 @@ final class ImpliedMembers {
     return result;
   }
 
+  /** Gives {@code member} the marked value {@code replacement} wherever it is null. */
   private static JsonTree replaceNulls(JsonTree tree, MemberName member, JsonTree replacement) {
     return tree.mapObjects(
         object -> {
@@ -138,8 +154,9 @@ final class ImpliedMembers {
           }
           Map<String, JsonTree> members = new LinkedHashMap<>(object.members());
           members.put(member.name(), replacement);
-          members.remove(member.name(), Scalar.ABSENT);
-          return object.withMembers(members);
+          Map<String, ImpliedMarker> markers = new HashMap<>(object.markers());
+          markers.put(member.name(), ImpliedMarker.DEFAULT_VALUE);
+          return new ObjectTree(members, object.sourceClass(), markers);
         });
   }
 
@@ -272,8 +289,10 @@ final class ImpliedMembers {
         candidates.addMember(complete.sourceClass(), storedName, completed, isOmitted);
       }
     }
-    return new ObjectTree(
-        orderMembers(members, target, complete), complete.sourceClass(), target.impliedNames());
+    Map<String, ImpliedMarker> markers = new HashMap<>(target.markers());
+    markers.putAll(complete.markers());
+    markers.keySet().retainAll(members.keySet());
+    return new ObjectTree(orderMembers(members, target, complete), complete.sourceClass(), markers);
   }
 
   /** Returns the aliases under which {@code target} has members, by the class's names for them. */

@@ -33,7 +33,8 @@ public interface JsonBinding<T> {
 
   /**
    * Like {@link #writeValue(Object, Inclusion)}, and passes {@code sourceListener} the JSON Pointer
-   * of each object and array with the Java value that it represents.
+   * of each object and array with the Java value that it represents, and again with a {@link
+   * TypeIdSource} if a member of the object is a type id.
    *
    * @param skippedMembers the members that a wider inclusion than the configured one leaves out
    * @throws MemberEncodingException if the value of a bean's member cannot be encoded

@@ -1,5 +1,7 @@
 package io.revmirror.client.internal.codec;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
@@ -12,12 +14,13 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Parses and writes {@link JsonTree}s with the library's own parser, not the application's. */
 final class JsonText {
@@ -61,22 +64,7 @@ final class JsonText {
             ? null
             : sources.get(parser.getParsingContext().pathAsPointer().toString());
     if (token == JsonToken.START_OBJECT) {
-      Map<String, JsonTree> members = new LinkedHashMap<>();
-      Set<String> impliedNames = new HashSet<>();
-      for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-        parser.nextToken();
-        if (ImpliedMarker.isMarked(json, (int) parser.currentTokenLocation().getByteOffset())) {
-          impliedNames.add(name);
-        }
-        JsonTree member = readValue(parser, json, sources);
-        // A mapper writes a type id twice if the class also has a getter of that name.
-        JsonTree duplicate = members.put(name, member);
-        if (duplicate != null && !duplicate.equals(member)) {
-          throw new IOException("Duplicate field '%s' with different values".formatted(name));
-        }
-      }
-      return new ObjectTree(
-          members, source == null ? Object.class : source.getClass(), impliedNames);
+      return readObject(parser, json, sources, source);
     }
     List<JsonTree> elements = new ArrayList<>();
     while (parser.nextToken() != JsonToken.END_ARRAY) {
@@ -84,6 +72,44 @@ final class JsonText {
     }
     boolean isUnordered = source instanceof Set && !(source instanceof SequencedSet);
     return new ArrayTree(isUnordered ? sortElements(elements) : elements);
+  }
+
+  private static JsonTree readObject(
+      JsonParser parser, byte[] json, Map<String, Object> sources, @Nullable Object source)
+      throws IOException {
+    Map<String, JsonTree> members = new LinkedHashMap<>();
+    Map<String, ImpliedMarker> markers = new HashMap<>();
+    Object unwrapped = source;
+    if (source instanceof TypeIdSource(String name, Object value)) {
+      markers.put(name, ImpliedMarker.TYPE_ID);
+      unwrapped = value;
+    }
+    boolean hasEditedTypeId = false;
+    for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+      parser.nextToken();
+      int start = (int) parser.currentTokenLocation().getByteOffset();
+      JsonTree member = readValue(parser, json, sources);
+      ImpliedMarker marker = ImpliedMarker.findMarker(json, start);
+      if (marker != null) {
+        int end =
+            member instanceof Scalar scalar && !scalar.isString()
+                ? start + scalar.text().length()
+                : (int) parser.currentLocation().getByteOffset();
+        if (marker.isValid(json, start, end)) {
+          markers.put(name, marker);
+        } else {
+          hasEditedTypeId |= marker == ImpliedMarker.TYPE_ID;
+        }
+      }
+      // A mapper writes a type id twice if the class also has a getter of that name.
+      JsonTree duplicate = members.put(name, member);
+      if (duplicate != null && !duplicate.equals(member)) {
+        throw new IOException("Duplicate field '%s' with different values".formatted(name));
+      }
+    }
+    JsonTree object =
+        new ObjectTree(members, unwrapped == null ? Object.class : unwrapped.getClass(), markers);
+    return hasEditedTypeId ? object.removeMarkers() : object;
   }
 
   private static List<JsonTree> sortElements(List<JsonTree> elements) throws IOException {
@@ -110,10 +136,17 @@ final class JsonText {
         generator.writeStartObject();
         for (Map.Entry<String, JsonTree> member : object.members().entrySet()) {
           generator.writeFieldName(member.getKey());
-          if (object.impliedNames().contains(member.getKey())) {
-            generator.writeRaw(ImpliedMarker.TEXT);
+          ImpliedMarker marker = object.markers().get(member.getKey());
+          if (marker == null || (marker == ImpliedMarker.TYPE_ID && !object.hasImpliedMember())) {
+            writeValue(member.getValue(), generator);
+          } else {
+            byte[] json =
+                member.getValue() instanceof Scalar scalar && !scalar.isString()
+                    ? scalar.text().getBytes(UTF_8)
+                    : writeTree(member.getValue());
+            generator.writeRaw(marker.formatMarker(json, 0, json.length));
+            generator.writeRawValue(new String(json, UTF_8));
           }
-          writeValue(member.getValue(), generator);
         }
         generator.writeEndObject();
       }

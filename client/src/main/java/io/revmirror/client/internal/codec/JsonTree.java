@@ -1,11 +1,10 @@
 package io.revmirror.client.internal.codec;
 
+import io.revmirror.engine.extract.ImpliedMarker;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 
@@ -87,11 +86,24 @@ sealed interface JsonTree {
       ObjectTree mapped = mapper.apply(object);
       Map<String, JsonTree> members = new LinkedHashMap<>(mapped.members());
       members.replaceAll((_, member) -> member.mapObjects(mapper));
-      return new ObjectTree(members, mapped.sourceClass(), mapped.impliedNames());
+      return new ObjectTree(members, mapped.sourceClass(), mapped.markers());
     }
     return this instanceof ArrayTree
         ? new ArrayTree(elements().stream().map(element -> element.mapObjects(mapper)).toList())
         : this;
+  }
+
+  /** Returns this value without markers at any depth. */
+  default JsonTree removeMarkers() {
+    return mapObjects(object -> new ObjectTree(object.members(), object.sourceClass(), Map.of()));
+  }
+
+  /** Returns whether a member at any depth is marked as a default value. */
+  default boolean hasImpliedMember() {
+    return (this instanceof ObjectTree object
+            && object.markers().containsValue(ImpliedMarker.DEFAULT_VALUE))
+        || members().values().stream().anyMatch(JsonTree::hasImpliedMember)
+        || elements().stream().anyMatch(JsonTree::hasImpliedMember);
   }
 
   private List<String> listSharedKeys(JsonTree other) {
@@ -122,22 +134,39 @@ sealed interface JsonTree {
    * A JSON object.
    *
    * @param sourceClass the class that it was encoded from, or {@code Object}; ignored by equality
-   * @param impliedNames the members that have the {@code ImpliedMarker}; ignored by equality
+   * @param markers by member name; ignored by equality
    */
-  record ObjectTree(Map<String, JsonTree> members, Class<?> sourceClass, Set<String> impliedNames)
+  record ObjectTree(
+      Map<String, JsonTree> members, Class<?> sourceClass, Map<String, ImpliedMarker> markers)
       implements JsonTree {
     private static final List<Class<?>> UNORDERED_MAP_CLASSES =
         List.of(HashMap.class, ConcurrentHashMap.class, Map.of().getClass());
 
     ObjectTree(Map<String, JsonTree> members) {
-      this(members, Object.class, Set.of());
+      this(members, Object.class, Map.of());
     }
 
-    /** Returns {@code edited} as an object in which each unchanged member keeps its marker. */
-    ObjectTree withMembers(Map<String, JsonTree> edited) {
-      Set<String> names = new HashSet<>(impliedNames);
-      names.removeIf(name -> !getMember(name).equals(edited.get(name)));
-      return new ObjectTree(edited, sourceClass, names);
+    /**
+     * Returns {@code edited} as an object in which each unchanged member keeps its marker, unless a
+     * type id has changed.
+     */
+    JsonTree withMembers(Map<String, JsonTree> edited) {
+      Map<String, ImpliedMarker> retained = new HashMap<>(markers);
+      retained.keySet().removeIf(name -> !getMember(name).equals(edited.get(name)));
+      ObjectTree result = new ObjectTree(edited, sourceClass, retained);
+      return result.getTypeIds().equals(getTypeIds()) ? result : result.removeMarkers();
+    }
+
+    /** Returns the members that are marked as type ids. */
+    Map<String, JsonTree> getTypeIds() {
+      Map<String, JsonTree> typeIds = new HashMap<>();
+      markers.forEach(
+          (name, marker) -> {
+            if (marker == ImpliedMarker.TYPE_ID) {
+              typeIds.put(name, getMember(name));
+            }
+          });
+      return typeIds;
     }
 
     boolean isMap() {

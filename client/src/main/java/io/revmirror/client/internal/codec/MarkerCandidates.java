@@ -1,6 +1,7 @@
 package io.revmirror.client.internal.codec;
 
 import io.revmirror.client.internal.codec.JsonTree.ObjectTree;
+import io.revmirror.engine.extract.ImpliedMarker;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -46,10 +47,12 @@ final class MarkerCandidates {
     }
     return tree.mapObjects(
         object -> {
-          Set<String> names = new HashSet<>(object.impliedNames());
-          names.removeAll(findNames(object, candidates));
-          names.addAll(findNames(object, implied));
-          return new ObjectTree(object.members(), object.sourceClass(), names);
+          Map<String, ImpliedMarker> markers = new HashMap<>(object.markers());
+          findNames(object, candidates)
+              .forEach(name -> markers.remove(name, ImpliedMarker.DEFAULT_VALUE));
+          findNames(object, implied)
+              .forEach(name -> markers.put(name, ImpliedMarker.DEFAULT_VALUE));
+          return new ObjectTree(object.members(), object.sourceClass(), markers);
         });
   }
 

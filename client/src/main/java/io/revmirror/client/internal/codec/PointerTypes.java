@@ -75,14 +75,27 @@ final class PointerTypes {
     List<String> remainingPath = path.subList(1, path.size());
     switch (catalog.describeType(type)) {
       case WrapperType(Type content, boolean isArray) -> {
-        boolean isIndex = isArray && path.getFirst().chars().allMatch(Character::isDigit);
-        visitType(content, declaration, isIndex ? remainingPath : path);
+        // Default typing stores a collection as an array of its class name and its elements.
+        List<String> innerPath =
+            isArray && path.getFirst().equals("1") && catalog.hasDefaultTypeId(type)
+                ? remainingPath
+                : path;
+        if (innerPath.isEmpty()) {
+          targets.add(new Target(type, declaration));
+        } else {
+          int startIndex = isArray && isIndex(innerPath.getFirst()) ? 1 : 0;
+          visitType(content, declaration, innerPath.subList(startIndex, innerPath.size()));
+        }
       }
       case MapType map -> visitType(map.valueType(), declaration, remainingPath);
       case BeanType bean -> visitSubtypes(type, bean, declaration, path);
       case ScalarType(Class<?> scalar) ->
           visitSubtypes(type, BeanType.ofEmpty(scalar), declaration, path);
     }
+  }
+
+  private static boolean isIndex(String segment) {
+    return segment.chars().allMatch(Character::isDigit);
   }
 
   private void visitSubtypes(
@@ -104,9 +117,13 @@ final class PointerTypes {
     }
     Set<Class<?>> subtypes = catalog.listSubtypes(bean, parent);
     boolean hasMember = visitMembers(bean, UnaryOperator.identity(), memberPath, new HashSet<>());
-    // Default typing or a custom deserializer selects a subclass of an abstract class.
+    // Default typing or a custom deserializer selects a subclass of an abstract class, and the
+    // mapper writes an Object with the annotations of its runtime class.
     boolean isPolymorphic =
         typeInfo != null
+            || (bean.rawClass() == Object.class
+                && declaration != null
+                && !path.stream().allMatch(PointerTypes::isIndex))
             || (ClassCatalog.isApplicationClass(bean.rawClass())
                 && !binding.getVersion().containsClass(bean.rawClass())
                 && Modifier.isAbstract(bean.rawClass().getModifiers()));

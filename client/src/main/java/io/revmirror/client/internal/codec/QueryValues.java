@@ -123,8 +123,10 @@ public final class QueryValues {
     Class<?> openClass = pointer.types().getOpenClass();
     if (openClass != null) {
       throw new IOException(
-          "%s is neither sealed nor lists its subtypes in @JsonSubTypes"
-              .formatted(openClass.getName()));
+          openClass == Object.class
+              ? "it is below a value that is declared as Object, whose class may write it differently"
+              : "%s is neither sealed nor lists its subtypes in @JsonSubTypes"
+                  .formatted(openClass.getName()));
     }
     for (Step step : pointer.types().getSteps()) {
       // This fails if a custom serializer writes the enclosing object.

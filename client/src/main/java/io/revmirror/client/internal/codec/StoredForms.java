@@ -3,6 +3,7 @@ package io.revmirror.client.internal.codec;
 import io.revmirror.client.internal.codec.JsonTree.ArrayTree;
 import io.revmirror.client.internal.codec.JsonTree.ObjectTree;
 import io.revmirror.client.internal.codec.JsonTree.Scalar;
+import io.revmirror.engine.extract.ImpliedMarker;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,7 +26,11 @@ final class StoredForms {
   private record StoredMember(Class<?> owner, String name, JsonTree value) {}
 
   private final String arrayPath;
-  private final Set<StoredMember> markedMembers = new HashSet<>();
+  private final Map<StoredMember, ImpliedMarker> markersByMember = new HashMap<>();
+
+  /** The marked type ids of each stored object that has any. */
+  private final Set<Map<String, JsonTree>> typeIds = new HashSet<>();
+
   private final Set<StoredMember> unmarkedMembers = new HashSet<>();
   private final Map<JsonTree, Set<Map<String, JsonTree>>> formsByKnownValue = new HashMap<>();
   private final Map<String, StoredForms> members = new HashMap<>();
@@ -55,9 +60,17 @@ final class StoredForms {
       stored
           .members()
           .forEach(
-              (name, value) ->
-                  (stored.impliedNames().contains(name) ? markedMembers : unmarkedMembers)
-                      .add(new StoredMember(known.sourceClass(), name, value)));
+              (name, value) -> {
+                StoredMember member = new StoredMember(known.sourceClass(), name, value);
+                if (stored.markers().containsKey(name)) {
+                  markersByMember.put(member, stored.markers().get(name));
+                } else {
+                  unmarkedMembers.add(member);
+                }
+              });
+      if (stored.markers().containsValue(ImpliedMarker.TYPE_ID)) {
+        typeIds.add(stored.getTypeIds());
+      }
       for (Map.Entry<String, StoredPart> member : part.getMembers().entrySet()) {
         getMember(member.getKey()).addPart(member.getValue());
         if (member.getValue().known.equals(Scalar.ABSENT)) {
@@ -105,7 +118,11 @@ final class StoredForms {
         }
         restored.putAll(member.restoreForm(name, updated.getMember(name)));
       }
-      return new ObjectTree(restored, Object.class, findMarkedNames(object, restored));
+      ObjectTree result = new ObjectTree(restored, Object.class, findMarkers(object, restored));
+      // A marker holds only for the subtype that it was stored with.
+      return typeIds.isEmpty() || typeIds.equals(Set.of(result.getTypeIds()))
+          ? result
+          : result.removeMarkers();
     }
     if (updated instanceof ArrayTree && elements != null) {
       List<JsonTree> restored = new ArrayList<>();
@@ -117,21 +134,24 @@ final class StoredForms {
     return updated;
   }
 
-  private Set<String> findMarkedNames(ObjectTree updated, Map<String, JsonTree> restored)
+  private Map<String, ImpliedMarker> findMarkers(ObjectTree updated, Map<String, JsonTree> restored)
       throws IOException {
-    Set<String> names = new HashSet<>();
+    Map<String, ImpliedMarker> markers = new HashMap<>();
     for (Map.Entry<String, JsonTree> entry : restored.entrySet()) {
       StoredMember member =
           new StoredMember(updated.sourceClass(), entry.getKey(), entry.getValue());
-      if (markedMembers.contains(member)) {
+      ImpliedMarker marker = markersByMember.get(member);
+      if (marker != null) {
         // The put itself decides the marker of a member that its class omits.
-        if (unmarkedMembers.contains(member) && updated.members().containsKey(member.name())) {
+        if (marker == ImpliedMarker.DEFAULT_VALUE
+            && unmarkedMembers.contains(member)
+            && updated.members().containsKey(member.name())) {
           throw createAmbiguityException(arrayPath);
         }
-        names.add(member.name());
+        markers.put(member.name(), marker);
       }
     }
-    return names;
+    return markers;
   }
 
   private void addForm(JsonTree known, Map<String, JsonTree> form) {

@@ -4,11 +4,14 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.revmirror.client.internal.codec.JsonTree.ArrayTree;
 import io.revmirror.client.internal.codec.JsonTree.ObjectTree;
 import io.revmirror.client.internal.codec.JsonTree.Scalar;
+import io.revmirror.client.internal.codec.PointerTypes.Declaration;
 import io.revmirror.client.internal.codec.decoder.TypeDescription.BeanType;
 import io.revmirror.client.internal.codec.decoder.TypeDescription.MapType;
-import io.revmirror.client.internal.codec.decoder.TypeDescription.Member;
 import io.revmirror.client.internal.codec.decoder.TypeDescription.ScalarType;
 import io.revmirror.client.internal.codec.decoder.TypeDescription.WrapperType;
+import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.engine.extract.ImpliedMarker;
+import io.revmirror.engine.model.Keys;
 import java.io.IOException;
 import java.lang.reflect.Type;
 import java.util.LinkedHashMap;
@@ -53,25 +56,30 @@ public final class TypedOperands {
       Inclusion inclusion = role == Role.ADDED_ELEMENT ? Inclusion.NON_NULL : Inclusion.ALWAYS;
       List<JsonTree> results =
           PointerTypes.resolvePointer(rootClass, pointer, binding, catalog).getTargets().stream()
-              .map(
-                  target ->
-                      completeValue(
-                          value,
-                          target.type(),
-                          target.declaration() == null ? null : target.declaration().member(),
-                          inclusion))
+              .map(target -> completeValue(value, target.type(), target.declaration(), inclusion))
               .distinct()
               .toList();
-      return results.size() == 1
-          ? JsonText.writeTree(isElement ? results.getFirst().getElement(0) : results.getFirst())
-          : operand;
+      if (results.size() != 1 || !hasCompletedObject(results.getFirst())) {
+        return operand;
+      }
+      return new ByteWriter()
+          .writeRaw(Keys.fromString(ImpliedMarker.OPERAND_PREFIX))
+          .writeRaw(
+              JsonText.writeTree(isElement ? results.getFirst().getElement(0) : results.getFirst()))
+          .toByteArray();
     } catch (IOException _) {
       return operand; // The leader names the limit that it exceeds.
     }
   }
 
+  private static boolean hasCompletedObject(JsonTree value) {
+    return (value instanceof ObjectTree object && object.sourceClass() != Object.class)
+        || value.members().values().stream().anyMatch(TypedOperands::hasCompletedObject)
+        || value.elements().stream().anyMatch(TypedOperands::hasCompletedObject);
+  }
+
   private JsonTree completeValue(
-      JsonTree value, Type type, @Nullable Member parent, Inclusion inclusion) {
+      JsonTree value, Type type, @Nullable Declaration parent, Inclusion inclusion) {
     if (value instanceof Scalar) {
       return value;
     }
@@ -88,19 +96,20 @@ public final class TypedOperands {
         entries.replaceAll((_, entry) -> completeValue(entry, map.valueType(), parent, inclusion));
         yield new ObjectTree(entries);
       }
-      case BeanType bean when parent != null && parent.typeInfo() != null ->
+      case BeanType bean when parent != null && parent.member().typeInfo() != null ->
           completeSubtype(value, type, bean, parent, inclusion);
-      case ScalarType(Class<?> base) when parent != null && parent.typeInfo() != null ->
+      case ScalarType(Class<?> base) when parent != null && parent.member().typeInfo() != null ->
           completeSubtype(value, type, BeanType.ofEmpty(base), parent, inclusion);
       case BeanType _ -> completeBean(value, type, inclusion);
+      case ScalarType _ when catalog.hasDefaultTypeId(type) -> completeBean(value, type, inclusion);
       default -> value;
     };
   }
 
   /** The mapper applies the {@code JsonTypeInfo} of {@code parent} only inside its owner. */
   private JsonTree completeSubtype(
-      JsonTree value, Type type, BeanType base, Member parent, Inclusion inclusion) {
-    JsonTypeInfo.Value info = base.findTypeInfo(parent);
+      JsonTree value, Type type, BeanType base, Declaration parent, Inclusion inclusion) {
+    JsonTypeInfo.Value info = base.findTypeInfo(parent.member());
     if (info == null) {
       return completeBean(value, type, inclusion);
     }
@@ -108,33 +117,33 @@ public final class TypedOperands {
       Map<String, JsonTree> wrapper = new LinkedHashMap<>(value.members());
       wrapper.replaceAll(
           (id, bean) ->
-              completeBean(bean, findSubtype(new Scalar(id, true), type, base, parent), inclusion));
+              completeBean(bean, findSubtype(new Scalar(id, true), type, parent), inclusion));
       return value instanceof ObjectTree ? new ObjectTree(wrapper) : value;
     }
     if (value.elements().size() == 2) {
       JsonTree id = value.getElement(0);
       return new ArrayTree(
-          List.of(
-              id,
-              completeBean(value.getElement(1), findSubtype(id, type, base, parent), inclusion)));
+          List.of(id, completeBean(value.getElement(1), findSubtype(id, type, parent), inclusion)));
     }
     String idName =
         Objects.requireNonNullElse(
             info.getPropertyName(), Objects.toString(info.getIdType().getDefaultPropertyName()));
-    return completeBean(value, findSubtype(value.getMember(idName), type, base, parent), inclusion);
+    return completeBean(value, findSubtype(value.getMember(idName), type, parent), inclusion);
   }
 
-  /** Returns {@code type} itself if {@code id} names none of its known subtypes. */
-  private Type findSubtype(JsonTree id, Type type, BeanType base, Member parent) {
-    String name = id instanceof Scalar scalar ? scalar.text() : "";
-    for (Class<?> subtype : catalog.listSubtypes(base, parent)) {
-      if (subtype == parent.subtypes().get(name)
-          || subtype.getName().equals(name)
-          || (name.startsWith(".") && subtype.getName().endsWith(name))) {
-        return binding.createInspector().specializeType(type, subtype);
-      }
+  /** Returns {@code type} itself if {@code id} selects no subtype that the mapper reads. */
+  private Type findSubtype(JsonTree id, Type type, Declaration parent) {
+    try {
+      return binding
+          .createInspector()
+          .resolveTypeId(
+              parent.owner(),
+              parent.member().name(),
+              type,
+              id instanceof Scalar scalar && !scalar.isNullOrAbsent() ? scalar.text() : null);
+    } catch (IOException | RuntimeException _) {
+      return type; // An element may belong to another version of the class.
     }
-    return type;
   }
 
   private JsonTree completeBean(JsonTree value, Type type, Inclusion inclusion) {

@@ -1,7 +1,7 @@
 package io.revmirror.client.internal.codec;
 
-import static io.revmirror.client.internal.codec.TestCodecs.toJson;
-import static io.revmirror.client.internal.codec.TestCodecs.toSingleQuoted;
+import static io.revmirror.engine.extract.MarkedJson.toJson;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,18 +18,20 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.jsontype.BasicPolymorphicTypeValidator;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.revmirror.client.internal.codec.TypedOperands.Role;
 import io.revmirror.client.internal.codec.jackson2.Jackson2Binding;
 import io.revmirror.client.internal.codec.jackson3.Jackson3Binding;
-import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.engine.extract.JsonUpdates;
+import io.revmirror.engine.extract.MarkedJson;
 import io.revmirror.engine.model.FieldType;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -41,9 +43,10 @@ import java.util.SortedSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.EnumSource;
+import tools.jackson.databind.DefaultTyping;
 import tools.jackson.databind.json.JsonMapper;
 
-/** The members that {@code @JsonInclude} omits. In the JSON, {@code =} is a marked colon. */
+/** The members that {@code @JsonInclude} omits. The JSON is {@link MarkedJson}. */
 @ParameterizedClass
 @EnumSource(JacksonVersion.class)
 @SuppressWarnings({"UnusedMethod", "UnusedVariable", "EffectivelyPrivate"}) // Jackson uses them.
@@ -293,7 +296,7 @@ class ImpliedMembersTest {
     JsonCodec<Vehicle> codec = TestCodecs.createCodec(JacksonVersion.JACKSON_2, Vehicle.class);
     byte[] row = codec.encode(new Truck("a", 0));
     assertThat(formatRow(codec.encodeUpdate(row, new Truck("b", 0))))
-        .isEqualTo("{'type':'truck','name':'b','trailerCount'=0}");
+        .isEqualTo("{'type'~'truck','name':'b','trailerCount'=0}");
   }
 
   interface Principal {}
@@ -338,11 +341,78 @@ class ImpliedMembersTest {
   }
 
   @Test
-  void addedElementOfAnUnlistedSubtypeIsNotCompleted() {
-    record Open(@JsonTypeInfo(use = JsonTypeInfo.Id.CLASS) List<Principal> members) {}
-    String operand = "{'@class':'" + User.class.getName() + "','user':'bob'}";
-    String added = formatRow(completeOperand(Open.class, "/members", operand, Role.ADDED_ELEMENT));
-    ExpectedFailure.assertFails("to contain", () -> assertThat(added).contains("admin"));
+  void addedElementOfASubtypeByClassNameIsCompleted() {
+    record Open(
+        @JsonTypeInfo(use = JsonTypeInfo.Id.CLASS) List<Principal> members,
+        @JsonTypeInfo(use = JsonTypeInfo.Id.MINIMAL_CLASS) List<Principal> minimal) {}
+    for (Map.Entry<String, String> id :
+        Map.of(
+                "/members",
+                "'@class':'" + User.class.getName(),
+                "/minimal",
+                "'@c':'.ImpliedMembersTest$User")
+            .entrySet()) {
+      String operand = "{" + id.getValue() + "','user':'bob'}";
+      assertThat(formatRow(completeOperand(Open.class, id.getKey(), operand, Role.ADDED_ELEMENT)))
+          .endsWith("'user':'bob','admin'=false}");
+    }
+  }
+
+  @Test
+  void addedElementUnderDefaultTypingIsCompleted() {
+    record Open(List<Principal> members, List<Object> objects) {}
+    String name = User.class.getName();
+    Map.of(
+            JsonTypeInfo.As.PROPERTY, "{'@class':'" + name + "','user':'bob'%s}",
+            JsonTypeInfo.As.WRAPPER_ARRAY, "['" + name + "',{'user':'bob'%s}]")
+        .forEach(
+            (inclusion, element) -> {
+              TypedOperands operands =
+                  new JsonCodec<>(Open.class, createTypingBinding(Open.class, inclusion))
+                      .getOperands();
+              byte[] operand = toJson(element.replace("%s", ""));
+              for (String pointer : List.of("/members/1", "/objects/1")) {
+                assertThat(
+                        formatRow(operands.completeOperand(pointer, operand, Role.ADDED_ELEMENT)))
+                    .isEqualTo(element.replace("%s", ",'admin'=false"));
+              }
+            });
+  }
+
+  @Test
+  void classThatTheMapperDoesNotPermitIsNotDecoded() {
+    record Open(@JsonTypeInfo(use = JsonTypeInfo.Id.CLASS) List<Object> members) {}
+    TypedOperands operands =
+        new JsonCodec<>(Open.class, createTypingBinding(Open.class, JsonTypeInfo.As.PROPERTY))
+            .getOperands();
+    byte[] operand = toJson("{'@class':'" + Member.class.getName() + "','user':'bob'}");
+    assertThat(operands.completeOperand("/members/1", operand, Role.ADDED_ELEMENT))
+        .isEqualTo(operand);
+  }
+
+  /** The mapper permits only subtypes of {@link Principal}. */
+  private <T> JsonBinding<T> createTypingBinding(Class<T> type, JsonTypeInfo.As inclusion) {
+    if (version == JacksonVersion.JACKSON_2) {
+      var validator =
+          BasicPolymorphicTypeValidator.builder().allowIfSubType(Principal.class).build();
+      return new Jackson2Binding<>(
+          type,
+          new ObjectMapper()
+              .setPolymorphicTypeValidator(validator)
+              .activateDefaultTyping(
+                  validator, ObjectMapper.DefaultTyping.OBJECT_AND_NON_CONCRETE, inclusion));
+    }
+    var validator =
+        tools.jackson.databind.jsontype.BasicPolymorphicTypeValidator.builder()
+            .allowIfSubType(Principal.class)
+            .build();
+    return new Jackson3Binding<>(
+        type,
+        JsonMapper.builder()
+            .polymorphicTypeValidator(validator)
+            .activateDefaultTyping(validator, DefaultTyping.OBJECT_AND_NON_CONCRETE, inclusion)
+            .disable(tools.jackson.databind.DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+            .build());
   }
 
   @Test
@@ -390,53 +460,93 @@ class ImpliedMembersTest {
   }
 
   @Test
-  void untypedRemovalMissesACopiedElementWithoutMarkers() throws IOException {
+  void removalOfACopiedElementWithoutMarkersNeedsItsClass() throws IOException {
     JsonCodec<JsonNode> trees = TestCodecs.createCodec(JacksonVersion.JACKSON_2, JsonNode.class);
-    byte[] copy =
-        trees.encode(trees.decode(toJson("{'members':[{'user':'bob','active'  :true}]}")));
+    byte[] copy = trees.encode(trees.decode(toJson("{'members':[{'user':'bob','active'=true}]}")));
     assertThat(removeElement(Accounts.class, formatRow(copy), "{'user':'bob'}"))
         .doesNotContain("bob");
 
-    byte[] result = JsonUpdates.removeFromSet(KEY, copy, "/members", toJson("{'user':'bob'}"));
-    ExpectedFailure.assertFails(
-        "not to contain", () -> assertThat(formatRow(result)).doesNotContain("bob"));
+    assertThatThrownBy(
+            () -> JsonUpdates.removeFromSet(KEY, copy, "/members", toJson("{'user':'bob'}")))
+        .hasMessageContaining("element 0 differs only");
+    assertThatThrownBy(() -> removeElement(Group.class, formatRow(copy), "{'user':'bob'}"))
+        .hasMessageContaining("element 0 differs only");
   }
 
   @Test
-  void untypedAdditionDuplicatesAnElementWithoutMarkers() {
-    byte[] row = toJson("{'members':[{'user':'bob','admin':false}]}");
-    byte[] result = JsonUpdates.addToSet(KEY, row, "/members", toJson("{'user':'bob'}"));
-    ExpectedFailure.assertFails(
-        "only once", () -> assertThat(formatRow(result)).containsOnlyOnce("bob"));
+  void typedRemovalOfAnAbsentElementSucceedsBesideOneWithFurtherMembers() {
+    String row = "{'members':[{'user':'bob','door':1}]}";
+    assertThat(removeElement(DoorGrants.class, row, "{'user':'bob'}")).isEqualTo(row);
+    row = "{'members':[{'user':'bob'}]}";
+    assertThat(removeElement(DoorGrants.class, row, "{'user':'bob','door':0}")).isEqualTo(row);
   }
 
   @Test
-  void editOfTheTextLeavesAMarkerOnAnotherValue() {
-    String row = "{'members':[{'user':'bob','admin'  :false}]}".replace("false", "true");
-    byte[] result =
-        JsonUpdates.removeFromSet(KEY, toJson(row), "/members", toJson("{'user':'bob'}"));
-    ExpectedFailure.assertFails("to contain", () -> assertThat(formatRow(result)).contains("bob"));
+  void typeIdIsMarkedIfItsObjectHasAnImpliedMember() throws IOException {
+    record Team(
+        @JsonTypeInfo(
+                use = JsonTypeInfo.Id.NAME,
+                include = JsonTypeInfo.As.EXTERNAL_PROPERTY,
+                property = "kind")
+            @JsonSubTypes(@JsonSubTypes.Type(value = Guest.class, name = "guest"))
+            Principal owner,
+        @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+            @JsonSubTypes(@JsonSubTypes.Type(value = Guest.class, name = "guest"))
+            List<Principal> members) {}
+    Guest guest = new Guest("bob", false);
+    assertThat(encodeValue(new Team(guest, List.of(guest, new Guest("ann", true)))))
+        .contains("'kind'~'guest'")
+        .contains("[{'type'~'guest','user':'bob','active'=false},{'type':'guest','user':'ann'");
   }
 
+  @JsonInclude(Include.NON_DEFAULT)
+  record Guest(String user, boolean active) implements Principal {}
+
   @Test
-  void untypedChangeOfTheSubtypeKeepsTheMarkersOfTheFormerOne() throws IOException {
+  void untypedChangeOfTheSubtypeRemovesTheMarkersOfTheFormerOne() {
     JsonCodec<JsonNode> trees = TestCodecs.createCodec(JacksonVersion.JACKSON_2, JsonNode.class);
-    byte[] row = toJson("{'members':[{'type':'allow','active'  :true}]}");
-    JsonNode tree = trees.decode(row);
-    ((ObjectNode) tree.at("/members/0")).put("type", "deny");
+    String element = "'type'~'allow','user':'bob','active'=true,'door':{'open'=false}}";
+    Map.of(
+            "{'members':[{" + element + "]}", "/members/0",
+            "{'members':[{'id':1," + element + "]}", "/members/0",
+            "{'owner':{" + element + "}", "/owner")
+        .forEach(
+            (row, pointer) -> {
+              assertThat(editTree(trees, row, pointer, "user"))
+                  .isEqualTo(row.replace("bob", "deny"));
+              assertThat(editTree(trees, row, pointer, "type"))
+                  .isEqualTo(row.replace("allow", "deny").replaceAll("[=~]", ":"));
+            });
+  }
 
-    // A missing 'active' may be false for 'deny', so the argument may be another element.
-    byte[] result =
-        JsonUpdates.removeFromSet(
-            KEY, trees.encodeUpdate(row, tree), "/members", toJson("{'type':'deny'}"));
-    ExpectedFailure.assertFails("to contain", () -> assertThat(formatRow(result)).contains("deny"));
+  private static String editTree(
+      JsonCodec<JsonNode> trees, String row, String pointer, String name) {
+    try {
+      JsonNode tree = trees.decode(toJson(row));
+      ((ObjectNode) tree.at(pointer)).put(name, "deny");
+      return formatRow(trees.encodeUpdate(toJson(row), tree));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Test
+  void mergeDoesNotRenewAMarkerThatATextEditHasInvalidated() throws IOException {
+    record Entry(long id, int level) {}
+    String row = "{'id':1,'level':1,'role'='USER','owner':{'type'~'allow','on'=true}}";
+    String edited =
+        new String(toJson(row), UTF_8).replace("USER", "ADMIN").replace("allow", "deny");
+    assertThat(mergeValue(edited, new Entry(1, 2)))
+        .isEqualTo("{'id':1,'level':2,'role':'ADMIN','owner':{'type':'deny','on':true}}");
+    assertThat(createCodec(new Entry(1, 2)).encodeUpdate(toJson(row), new Entry(1, 2)))
+        .isEqualTo(toJson(row.replace("'level':1", "'level':2")));
   }
 
   private String removeElement(Class<?> type, String row, String element) {
     return formatRow(
         JsonUpdates.removeFromSet(
             KEY,
-            toJson(row.replace("=", "  :")),
+            toJson(row),
             "/members",
             completeOperand(type, "/members", element, Role.REMOVED_ELEMENT)));
   }
@@ -471,11 +581,11 @@ class ImpliedMembersTest {
   }
 
   private <T> String mergeValue(String stored, T value) throws IOException {
-    return formatRow(createCodec(value).encodeUpdate(toJson(stored.replace("=", "  :")), value));
+    return formatRow(createCodec(value).encodeUpdate(toJson(stored), value));
   }
 
   private static String formatRow(byte[] row) {
-    return toSingleQuoted(row).replace("  :", "=");
+    return MarkedJson.formatJson(row).strip();
   }
 
   @SuppressWarnings("unchecked") // The codec is used only for value.

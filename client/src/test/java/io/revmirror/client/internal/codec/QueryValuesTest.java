@@ -12,12 +12,13 @@ import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import io.revmirror.client.internal.codec.jackson2.Jackson2Binding;
-import io.revmirror.engine.ExpectedFailure;
 import java.io.IOException;
 import java.sql.Timestamp;
 import java.time.Instant;
 import java.util.Calendar;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,14 +66,20 @@ class QueryValuesTest {
     assertThat(values.convertValue("/name", Role.ADMIN)).isEqualTo("ADMIN");
   }
 
-  @Test
-  void queryBelowAMemberDeclaredAsObjectUsesTheDefaultEncoding() throws IOException {
-    record Part(@JsonFormat(shape = JsonFormat.Shape.NUMBER) Role role) {}
-    record Row(Object part) {}
-    JsonCodec<Row> codec = TestCodecs.createCodec(JacksonVersion.JACKSON_2, Row.class);
-    String row = TestCodecs.toSingleQuoted(codec.encode(new Row(new Part(Role.ADMIN))));
-    Object value = codec.getQueryValues().convertValue("/part/role", Role.ADMIN);
-    ExpectedFailure.assertFails("to contain", () -> assertThat(row).contains(value.toString()));
+  @ParameterizedTest
+  @EnumSource(JacksonVersion.class)
+  void queryBelowAValueDeclaredAsObjectIsRefused(JacksonVersion version) {
+    record Row(Object part, Map<String, Object> attributes) {}
+    QueryValues values = TestCodecs.createCodec(version, Row.class).getQueryValues();
+
+    for (String pointer : List.of("/part/role", "/attributes/part/role")) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> values.convertValue(pointer, Role.ADMIN))
+          .withMessageContaining("declared as Object");
+    }
+    for (String pointer : List.of("/part", "/part/0", "/attributes/role")) {
+      assertThat(values.convertValue(pointer, Role.ADMIN)).isEqualTo("ADMIN");
+    }
   }
 
   @Test

@@ -164,16 +164,31 @@ class SetUpdatePropertyTest {
         row = JsonUpdates.removeFromSet(KEY, row, POINTER, operand);
         model.removeIf(element::equals);
       } catch (InvalidValueException e) {
-        assertThat(model).as("refused: %s", e).doesNotContain(element);
-        assertThat(model).as("refused: %s", e).anyMatch(other -> isSimilar(other, element));
+        assertThat(model)
+            .as("refused: %s", e)
+            .anyMatch(other -> isSimilar(other, element, isTyped));
+        // A typed argument that names every member is never ambiguous.
+        byte[] operand =
+            codec
+                .getOperands()
+                .completeOperand(POINTER, MAPPER.writeValueAsBytes(element), Role.REMOVED_ELEMENT);
+        row = JsonUpdates.removeFromSet(KEY, row, POINTER, operand);
+        model.removeIf(element::equals);
       }
     }
 
-    private static boolean isSimilar(ObjectNode stored, ObjectNode element) {
-      return stored.get("user").equals(element.get("user"))
-          && (stored.get("door").asInt(1) == 0
-              || !stored.get("active").asBoolean()
-              || stored.get("level").asInt() == 0);
+    /** Only a door of 0 can make the removal of a present element, or a typed one, ambiguous. */
+    private boolean isSimilar(ObjectNode stored, ObjectNode element, boolean isTyped) {
+      if (isTyped || model.contains(element)) {
+        return element.get("door").isNull() && stored.equals(element.deepCopy().put("door", 0));
+      }
+      JsonNode operand = toConfiguredForm(element);
+      return operand
+          .propertyStream()
+          .allMatch(
+              member ->
+                  member.getValue().equals(stored.get(member.getKey()))
+                      || (stored.get(member.getKey()).isNull() && member.getValue().asInt(1) == 0));
     }
 
     /** Renames one element through the class, a tree, or a client that drops the markers. */

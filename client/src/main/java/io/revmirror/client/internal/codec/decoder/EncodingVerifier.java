@@ -2,6 +2,7 @@ package io.revmirror.client.internal.codec.decoder;
 
 import static java.lang.invoke.MethodType.methodType;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.revmirror.client.internal.codec.decoder.ObjectCheck.MemberCheck;
 import io.revmirror.client.internal.codec.decoder.ScalarChecks.TextWriter;
@@ -14,6 +15,8 @@ import java.io.IOException;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
+import java.util.Calendar;
+import java.util.Date;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -121,7 +124,7 @@ public final class EncodingVerifier {
     TypeDescription description = mapper.describeType(type);
     if (isCustom) {
       return description instanceof ScalarType(Class<?> scalar)
-          ? createScalarCheck(scalar, writer, /* isCustom= */ true)
+          ? createScalarCheck(scalar, member, writer, /* isCustom= */ true)
           : EncodingCheck.NONE;
     }
     BeanType bean =
@@ -167,7 +170,8 @@ public final class EncodingVerifier {
     return switch (mapper.describeType(type)) {
       case ScalarType(Class<?> scalar) when scalar == Void.class && typeIdMember != null ->
           createBeanCheck(BeanType.ofEmpty(scalar), typeIdMember);
-      case ScalarType(Class<?> scalar) -> createScalarCheck(scalar, writer, /* isCustom= */ false);
+      case ScalarType(Class<?> scalar) ->
+          createScalarCheck(scalar, member, writer, /* isCustom= */ false);
       case WrapperType(Type content, _) when content.equals(type) -> EncodingCheck.NONE;
       case WrapperType(Type content, boolean isArray) -> {
         EncodingCheck check = new LazyCheck(content, member, writer);
@@ -178,7 +182,8 @@ public final class EncodingVerifier {
     };
   }
 
-  private EncodingCheck createScalarCheck(Class<?> scalar, TextWriter writer, boolean isCustom)
+  private EncodingCheck createScalarCheck(
+      Class<?> scalar, @Nullable Member member, TextWriter writer, boolean isCustom)
       throws IOException {
     if (scalar == UUID.class) {
       return ScalarChecks.createUuidCheck(writer, isCustom, mapper);
@@ -186,8 +191,13 @@ public final class EncodingVerifier {
     if (scalar.isEnum()) {
       return ScalarChecks.createEnumCheck(scalar, writer, mapper);
     }
-    return isCustom
-        ? EncodingCheck.NONE
+    if (isCustom) {
+      return EncodingCheck.NONE;
+    }
+    EncodingCheck timeCheck =
+        TimeChecks.findCheck(scalar, member == null ? null : member.format(), mapper);
+    return timeCheck != null
+        ? timeCheck
         : ScalarChecks.createCoercionCheck(methodType(scalar).wrap().returnType());
   }
 
@@ -199,6 +209,11 @@ public final class EncodingVerifier {
               ScalarChecks.createEnumCheck(key, this::writeText, mapper);
           case ScalarType(Class<?> key) when key == UUID.class ->
               ScalarChecks.createUuidCheck(this::writeKey, /* isCustom= */ true, mapper);
+          case ScalarType(Class<?> key) when key == Date.class || key == Calendar.class ->
+              StandardBindings.isJacksonClass(mapper.findKeyDeserializer(key).getClass())
+                      && (member == null || !member.isCustom())
+                  ? requireNonNull(TimeChecks.findCheck(key, null, mapper))
+                  : EncodingCheck.NONE;
           default -> EncodingCheck.NONE;
         };
     return createEntryCheck(keyCheck, new LazyCheck(map.valueType(), member, writer));

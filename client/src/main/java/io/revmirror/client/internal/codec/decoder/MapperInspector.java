@@ -1,9 +1,12 @@
 package io.revmirror.client.internal.codec.decoder;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import java.io.IOException;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Type;
+import java.text.DateFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +52,7 @@ public interface MapperInspector {
 
   Object findDeserializer(Type type) throws IOException;
 
-  Object findStringKeyDeserializer() throws IOException;
+  Object findKeyDeserializer(Class<?> type) throws IOException;
 
   /**
    * Returns the member name of each parameter of {@code constructor}, whose class has a standard
@@ -68,6 +71,25 @@ public interface MapperInspector {
 
   /** Returns the class, without its type arguments, that a class name as a type id selects. */
   @Nullable Class<?> findClass(String typeId);
+
+  /**
+   * Returns the subtype of {@code type} that {@code typeId} selects under the {@code JsonTypeInfo}
+   * of property {@code name} of {@code owner}, or else the default subtype, or else {@code type}.
+   * It fails for a class that the mapper does not permit.
+   */
+  Type resolveTypeId(Class<?> owner, String name, Type type, @Nullable String typeId)
+      throws IOException;
+
+  /** Returns whether the mapper has default typing, and reads a type id for {@code type}. */
+  boolean hasDefaultTypeId(Type type) throws IOException;
+
+  /** Returns the format of {@code type} in a member that declares none. */
+  JsonFormat.Value getDefaultFormat(Class<?> type);
+
+  /** Returns the mapper's own instance, which must be cloned before use. */
+  DateFormat getDateFormat();
+
+  Locale getLocale();
 
   Object readValue(Type type, String json) throws IOException;
 

@@ -167,7 +167,8 @@ final class ReaderCompiler {
       throws IOException, ReflectiveOperationException {
     requireSupported(type.getActualTypeArguments()[0].equals(String.class), "type " + type);
     checkDeserializer(type, "MapDeserializer");
-    StandardBindings.checkImplementation(mapper.findStringKeyDeserializer(), Set.of("StringKD"));
+    StandardBindings.checkImplementation(
+        mapper.findKeyDeserializer(String.class), Set.of("StringKD"));
     findImplementation(type, "{}", Set.of(LinkedHashMap.class));
     return insertArguments(
         findMethod(ValueReaders.class, "readMap"),

@@ -14,6 +14,7 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ToDoubleFunction;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,7 @@ final class ScalarChecks {
   private static final int MAX_LITERAL_COUNT = 8;
 
   private static final Pattern CANONICAL_INTEGER = Pattern.compile("0|-?[1-9]\\d*");
+  private static final Pattern DECIMAL = Pattern.compile("[+-]?\\d++(\\.\\d*+)?([eE][+-]?\\d++)?");
   private static final Pattern ORDINAL = Pattern.compile("\\s*[+-]?\\d+\\s*");
   private static final Pattern UUID_DIGITS = Pattern.compile("\\p{XDigit}{32}");
   private static final Set<Class<?>> INTEGER_CLASSES =
@@ -55,7 +57,13 @@ final class ScalarChecks {
     if (INTEGER_CLASSES.contains(boxedClass)) {
       return ScalarChecks::checkInteger;
     }
-    return Number.class.isAssignableFrom(boxedClass) || boxedClass == OptionalDouble.class
+    if (boxedClass == Float.class) {
+      return scan -> checkRange(scan, Float::parseFloat);
+    }
+    if (boxedClass == Double.class || boxedClass == OptionalDouble.class) {
+      return scan -> checkRange(scan, Double::parseDouble);
+    }
+    return Number.class.isAssignableFrom(boxedClass)
         ? ScalarChecks::checkDecimal
         : EncodingCheck.NONE;
   }
@@ -165,6 +173,18 @@ final class ScalarChecks {
     String text = scan.readText().trim();
     if (isWholeNumber(text) && new BigDecimal(text).intValue() > Byte.MAX_VALUE) {
       scan.reject("is '" + text + "', expected a byte of at most " + Byte.MAX_VALUE);
+    }
+  }
+
+  /** Jackson reads a number beyond the range of its type as infinity. */
+  private static void checkRange(EncodingScan scan, ToDoubleFunction<String> parser)
+      throws IOException {
+    int start = scan.input.getPosition();
+    checkDecimal(scan);
+    scan.input.setPosition(start);
+    String text = scan.readText().trim();
+    if (DECIMAL.matcher(text).matches() && Double.isInfinite(parser.applyAsDouble(text))) {
+      scan.reject("is '" + text + "', which exceeds the range of its type");
     }
   }
 

@@ -85,5 +85,6 @@ public sealed interface TypeDescription {
       boolean isCustom,
       JsonTypeInfo.@Nullable Value typeInfo,
       Map<String, Class<?>> subtypes,
-      @Nullable UnaryOperator<String> toStoredName) {}
+      @Nullable UnaryOperator<String> toStoredName,
+      JsonFormat.@Nullable Value format) {}
 }

@@ -2,6 +2,8 @@ package io.revmirror.client.internal.codec.jackson2;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonStreamContext;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.type.WritableTypeId;
 import com.fasterxml.jackson.core.util.JsonGeneratorDelegate;
 import com.fasterxml.jackson.databind.AnnotationIntrospector;
 import com.fasterxml.jackson.databind.BeanDescription;
@@ -32,6 +34,7 @@ import io.revmirror.client.internal.codec.JsonBinding;
 import io.revmirror.client.internal.codec.MemberAccess;
 import io.revmirror.client.internal.codec.MemberEncodingException;
 import io.revmirror.client.internal.codec.MemberName;
+import io.revmirror.client.internal.codec.TypeIdSource;
 import io.revmirror.client.internal.codec.decoder.MapperInspector;
 import io.revmirror.client.internal.codec.decoder.TypeDescription;
 import java.io.ByteArrayOutputStream;
@@ -326,6 +329,27 @@ public final class Jackson2Binding<T> implements JsonBinding<T> {
     public void writeStartArray(Object source, int size) throws IOException {
       super.writeStartArray(source, size);
       reportSource(source);
+    }
+
+    @Override
+    public WritableTypeId writeTypePrefix(WritableTypeId typeId) throws IOException {
+      JsonStreamContext parent = getOutputContext();
+      String parentName = parent.getCurrentName();
+      WritableTypeId result = super.writeTypePrefix(typeId);
+      if (typeId.include == WritableTypeId.Inclusion.PARENT_PROPERTY) {
+        if (parentName != null && parent.getCurrentValue() != null) {
+          listener.accept(
+              parent.getParent().pathAsPointer().toString(),
+              new TypeIdSource(typeId.asProperty, parent.getCurrentValue()));
+        }
+      } else if (typeId.include != WritableTypeId.Inclusion.WRAPPER_OBJECT
+          && typeId.include != WritableTypeId.Inclusion.WRAPPER_ARRAY
+          && typeId.valueShape == JsonToken.START_OBJECT) {
+        listener.accept(
+            parent.pathAsPointer().toString(),
+            new TypeIdSource(typeId.asProperty, typeId.forValue));
+      }
+      return result;
     }
 
     private void reportSource(Object source) {

@@ -1,5 +1,6 @@
 package io.revmirror.client.internal.codec.jackson2;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
@@ -19,12 +20,16 @@ import com.fasterxml.jackson.databind.deser.DefaultDeserializationContext;
 import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
 import com.fasterxml.jackson.databind.deser.ValueInstantiator;
 import com.fasterxml.jackson.databind.deser.std.StdValueInstantiator;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
+import com.fasterxml.jackson.databind.jsontype.TypeDeserializer;
 import io.revmirror.client.internal.codec.decoder.MapperInspector;
 import io.revmirror.client.internal.codec.decoder.TypeDescription;
 import java.io.IOException;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Type;
+import java.text.DateFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -117,8 +122,8 @@ record Jackson2Inspector(ObjectMapper mapper, DeserializationConfig config)
   }
 
   @Override
-  public Object findStringKeyDeserializer() throws IOException {
-    return createContext().findKeyDeserializer(mapper.constructType(String.class), null);
+  public Object findKeyDeserializer(Class<?> type) throws IOException {
+    return createContext().findKeyDeserializer(mapper.constructType(type), null);
   }
 
   @Override
@@ -176,6 +181,45 @@ record Jackson2Inspector(ObjectMapper mapper, DeserializationConfig config)
     } catch (IllegalArgumentException _) {
       return null;
     }
+  }
+
+  @Override
+  public Type resolveTypeId(Class<?> owner, String name, Type type, @Nullable String typeId)
+      throws IOException {
+    AnnotatedMember member =
+        config.introspect(mapper.constructType(owner)).findProperties().stream()
+            .filter(property -> property.getName().equals(name))
+            .findFirst()
+            .orElseThrow()
+            .getPrimaryMember();
+    DeserializationContext context = createContext();
+    TypeDeserializer deserializer =
+        ((BeanDeserializerFactory) context.getFactory())
+            .findPropertyTypeDeserializer(config, mapper.constructType(type), member);
+    JavaType subtype =
+        typeId == null ? null : deserializer.getTypeIdResolver().typeFromId(context, typeId);
+    Class<?> subclass = subtype != null ? subtype.getRawClass() : deserializer.getDefaultImpl();
+    return subclass == null ? type : specializeType(type, subclass);
+  }
+
+  @Override
+  public boolean hasDefaultTypeId(Type type) throws IOException {
+    return hasDefaultTyping() && config.findTypeDeserializer(mapper.constructType(type)) != null;
+  }
+
+  @Override
+  public JsonFormat.Value getDefaultFormat(Class<?> type) {
+    return JsonFormat.Value.empty().withOverrides(config.getDefaultPropertyFormat(type));
+  }
+
+  @Override
+  public DateFormat getDateFormat() {
+    return config.getDateFormat();
+  }
+
+  @Override
+  public Locale getLocale() {
+    return config.getLocale();
   }
 
   @Override

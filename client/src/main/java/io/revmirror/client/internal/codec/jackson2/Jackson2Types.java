@@ -102,7 +102,8 @@ record Jackson2Types(DeserializationConfig config) {
             .anyMatch(Objects::nonNull),
         annotations.findPolymorphicTypeInfo(config, member),
         findSubtypes(member, property.getPrimaryType()),
-        unwrapper == null ? null : unwrapper::transform);
+        unwrapper == null ? null : unwrapper::transform,
+        annotations.findFormat(member));
   }
 
   /** Includes the subtypes that are registered with the mapper, and resolves their names. */

@@ -8,6 +8,7 @@ import io.revmirror.client.internal.codec.JsonBinding;
 import io.revmirror.client.internal.codec.MemberAccess;
 import io.revmirror.client.internal.codec.MemberEncodingException;
 import io.revmirror.client.internal.codec.MemberName;
+import io.revmirror.client.internal.codec.TypeIdSource;
 import io.revmirror.client.internal.codec.decoder.MapperInspector;
 import io.revmirror.client.internal.codec.decoder.TypeDescription;
 import java.io.ByteArrayOutputStream;
@@ -29,7 +30,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonToken;
 import tools.jackson.core.TokenStreamContext;
+import tools.jackson.core.type.WritableTypeId;
 import tools.jackson.core.util.JsonGeneratorDelegate;
 import tools.jackson.databind.AnnotationIntrospector;
 import tools.jackson.databind.BeanDescription;
@@ -363,6 +366,27 @@ public final class Jackson3Binding<T> implements JsonBinding<T> {
     public JsonGenerator writeStartArray(Object source, int size) {
       super.writeStartArray(source, size);
       return reportSource(source);
+    }
+
+    @Override
+    public WritableTypeId writeTypePrefix(WritableTypeId typeId) {
+      TokenStreamContext parent = streamWriteContext();
+      String parentName = parent.currentName();
+      WritableTypeId result = super.writeTypePrefix(typeId);
+      if (typeId.include == WritableTypeId.Inclusion.PARENT_PROPERTY) {
+        if (parentName != null && parent.currentValue() != null) {
+          listener.accept(
+              parent.getParent().pathAsPointer().toString(),
+              new TypeIdSource(typeId.asProperty, parent.currentValue()));
+        }
+      } else if (typeId.include != WritableTypeId.Inclusion.WRAPPER_OBJECT
+          && typeId.include != WritableTypeId.Inclusion.WRAPPER_ARRAY
+          && typeId.valueShape == JsonToken.START_OBJECT) {
+        listener.accept(
+            parent.pathAsPointer().toString(),
+            new TypeIdSource(typeId.asProperty, typeId.forValue));
+      }
+      return result;
     }
 
     private JsonGenerator reportSource(Object source) {

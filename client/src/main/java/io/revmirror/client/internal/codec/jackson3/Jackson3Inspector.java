@@ -1,11 +1,14 @@
 package io.revmirror.client.internal.codec.jackson3;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import io.revmirror.client.internal.codec.decoder.MapperInspector;
 import io.revmirror.client.internal.codec.decoder.TypeDescription;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Type;
+import java.text.DateFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +18,7 @@ import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.databind.DeserializationConfig;
+import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.MapperFeature;
@@ -29,6 +33,8 @@ import tools.jackson.databind.deser.SettableBeanProperty;
 import tools.jackson.databind.deser.ValueInstantiator;
 import tools.jackson.databind.deser.bean.BeanDeserializer;
 import tools.jackson.databind.deser.std.StdValueInstantiator;
+import tools.jackson.databind.introspect.AnnotatedMember;
+import tools.jackson.databind.jsontype.TypeDeserializer;
 
 /** Reads the configuration of a Jackson 3 mapper. */
 record Jackson3Inspector(ObjectMapper mapper, DeserializationConfig config)
@@ -132,10 +138,8 @@ record Jackson3Inspector(ObjectMapper mapper, DeserializationConfig config)
   }
 
   @Override
-  public Object findStringKeyDeserializer() {
-    return mapper
-        ._deserializationContext()
-        .findKeyDeserializer(mapper.constructType(String.class), null);
+  public Object findKeyDeserializer(Class<?> type) {
+    return mapper._deserializationContext().findKeyDeserializer(mapper.constructType(type), null);
   }
 
   @Override
@@ -193,6 +197,49 @@ record Jackson3Inspector(ObjectMapper mapper, DeserializationConfig config)
     } catch (IllegalArgumentException _) {
       return null;
     }
+  }
+
+  @Override
+  public Type resolveTypeId(Class<?> owner, String name, Type type, @Nullable String typeId) {
+    AnnotatedMember member =
+        mapper
+            ._deserializationContext()
+            .introspectBeanDescription(mapper.constructType(owner))
+            .findProperties()
+            .stream()
+            .filter(property -> property.getName().equals(name))
+            .findFirst()
+            .orElseThrow()
+            .getPrimaryMember();
+    DeserializationContext context = mapper._deserializationContext();
+    TypeDeserializer deserializer =
+        context.findPropertyTypeDeserializer(mapper.constructType(type), member);
+    JavaType subtype =
+        typeId == null ? null : deserializer.getTypeIdResolver().typeFromId(context, typeId);
+    Class<?> subclass = subtype != null ? subtype.getRawClass() : deserializer.getDefaultImpl();
+    return subclass == null ? type : specializeType(type, subclass);
+  }
+
+  @Override
+  public boolean hasDefaultTypeId(Type type) {
+    return hasDefaultTyping()
+        && mapper._deserializationContext().findTypeDeserializer(mapper.constructType(type))
+            != null;
+  }
+
+  @Override
+  public JsonFormat.Value getDefaultFormat(Class<?> type) {
+    return JsonFormat.Value.empty().withOverrides(config.getDefaultPropertyFormat(type));
+  }
+
+  @Override
+  public DateFormat getDateFormat() {
+    return config.getDateFormat();
+  }
+
+  @Override
+  public Locale getLocale() {
+    return config.getLocale();
   }
 
   @Override
