@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The bytes of a row depend on no index catalog, because a writer's may be filtered or outdated.
  */
 public final class JsonCodec<T> implements ValueCodec<T> {
+  /** {@code isComplete} is true if the row is known to store each non-null member of its value. */
+  private record OwnRow<T>(T value, boolean isComplete) {}
+
   private static final List<Inclusion> INCLUSIONS = List.of(Inclusion.values());
   private static final byte[] NO_KEY = {};
 
@@ -105,23 +108,28 @@ public final class JsonCodec<T> implements ValueCodec<T> {
     if (decoded != null && !hasCustomGetter) {
       return decoded;
     }
-    return verifyRow(key, bytes, decoded != null ? decoded : readValue(bytes), indexes);
-  }
-
-  private T verifyRow(byte[] key, byte[] bytes, T value, CatalogSource indexes) throws IOException {
-    if (isTreeTable) {
-      return value;
-    }
-    // A check reads the catalog only if its outcome depends on the indexes.
-    IndexCatalog[] consultedCatalog = {IndexCatalog.EMPTY};
-    checkRow(key, bytes, value, () -> consultedCatalog[0] = indexes.getCatalog());
-    if (WiderIndexMarker.coversKey(consultedCatalog[0], key)) {
-      throw new UnverifiableRowException();
-    }
+    T value = decoded != null ? decoded : readValue(bytes);
+    verifyRow(key, bytes, value, indexes);
     return value;
   }
 
-  private void checkRow(byte[] key, byte[] bytes, T value, CatalogSource indexes)
+  /** Returns whether {@code bytes} is the encoding of {@code value} with every member. */
+  private boolean verifyRow(byte[] key, byte[] bytes, T value, CatalogSource indexes)
+      throws IOException {
+    if (isTreeTable) {
+      return true;
+    }
+    // A check reads the catalog only if its outcome depends on the indexes.
+    IndexCatalog[] consultedCatalog = {IndexCatalog.EMPTY};
+    boolean isComplete =
+        checkRow(key, bytes, value, () -> consultedCatalog[0] = indexes.getCatalog());
+    if (WiderIndexMarker.coversKey(consultedCatalog[0], key)) {
+      throw new UnverifiableRowException();
+    }
+    return isComplete;
+  }
+
+  private boolean checkRow(byte[] key, byte[] bytes, T value, CatalogSource indexes)
       throws IOException {
     byte[] encoded;
     try {
@@ -130,21 +138,23 @@ public final class JsonCodec<T> implements ValueCodec<T> {
       IndexKeyCheck.checkUnindexed(key, indexes, e);
       encoded = null;
     }
-    if (!Arrays.equals(encoded, bytes)) {
-      try {
-        verifier.verifyDocument(
-            bytes, path -> IndexedPaths.isIndexed(indexes.getCatalog(), key, path));
-      } catch (IOException e) {
-        // The mapper's own encoding needs no guess, even where the verifier cannot follow it.
-        if (encoded == null
-            || !Arrays.equals(binding.writeValue(value, Inclusion.CONFIGURED), bytes)) {
-          throw e;
-        }
-      }
-      if (encoded != null) {
-        IndexKeyCheck.checkRow(queryValues, key, bytes, encoded, indexes);
+    if (Arrays.equals(encoded, bytes)) {
+      return true;
+    }
+    try {
+      verifier.verifyDocument(
+          bytes, path -> IndexedPaths.isIndexed(indexes.getCatalog(), key, path));
+    } catch (IOException e) {
+      // The mapper's own encoding needs no guess, even where the verifier cannot follow it.
+      if (encoded == null
+          || !Arrays.equals(binding.writeValue(value, Inclusion.CONFIGURED), bytes)) {
+        throw e;
       }
     }
+    if (encoded != null) {
+      IndexKeyCheck.checkRow(queryValues, key, bytes, encoded, indexes);
+    }
+    return false;
   }
 
   private T readValue(byte[] bytes) throws IOException {
@@ -189,7 +199,16 @@ public final class JsonCodec<T> implements ValueCodec<T> {
             merger != null
                 ? merger.mergeValue(value, inclusion)
                 : binding.writeValue(value, inclusion);
-        Difference difference = compareRow(bytes, value);
+        OwnRow<T> row = decodeOwnRow(NO_KEY, bytes, () -> IndexCatalog.EMPTY);
+        Difference difference =
+            ValueComparison.findDifference(value, row.value(), binding, catalog);
+        // A merge can keep a member that the mapper omits, which may still need its marker.
+        if (difference == null
+            && row.isComplete()
+            && inclusion == Inclusion.CONFIGURED
+            && (merger == null || merger.isReplacement())) {
+          return bytes;
+        }
         if (difference != null && merger != null) {
           bytes = merger.addAlteredDefaults(bytes, value, inclusion);
           difference = compareRow(bytes, value);
@@ -235,13 +254,18 @@ public final class JsonCodec<T> implements ValueCodec<T> {
   }
 
   private @Nullable Difference compareRow(byte[] bytes, T value) throws IOException {
-    T decoded = decodeOwnRow(NO_KEY, bytes, () -> IndexCatalog.EMPTY);
+    T decoded = decodeOwnRow(NO_KEY, bytes, () -> IndexCatalog.EMPTY).value();
     return ValueComparison.findDifference(value, decoded, binding, catalog);
   }
 
-  private T decodeOwnRow(byte[] key, byte[] bytes, CatalogSource indexes) throws IOException {
+  private OwnRow<T> decodeOwnRow(byte[] key, byte[] bytes, CatalogSource indexes)
+      throws IOException {
     try {
-      return decodeRow(key, bytes, indexes);
+      // The record decoder declines a row in which an absent member has a value other than null.
+      T decoded = recordDecoder == null ? null : recordDecoder.tryDecode(bytes);
+      T value = decoded != null ? decoded : readValue(bytes);
+      return new OwnRow<>(
+          value, (decoded != null && !hasCustomGetter) || verifyRow(key, bytes, value, indexes));
     } catch (IOException e) {
       throw new IOException("a read of this table would refuse the row: " + e.getMessage(), e);
     }

@@ -26,6 +26,7 @@ final class RowMerger {
   private final byte[] storedBytes;
   private final Object storedValue;
   private long probeByteCount;
+  private boolean isReplacement;
 
   RowMerger(JsonCodec<?> codec, JsonBinding<?> binding, ClassCatalog catalog, byte[] storedBytes)
       throws IOException {
@@ -43,7 +44,8 @@ final class RowMerger {
   /** Returns the stored row with the members in which {@code value} differs from its decoding. */
   byte[] mergeValue(Object value, Inclusion inclusion) throws IOException {
     try {
-      if (Arrays.equals(binding.writeValue(storedValue, inclusion), storedBytes)) {
+      isReplacement = Arrays.equals(binding.writeValue(storedValue, inclusion), storedBytes);
+      if (isReplacement) {
         return binding.writeValue(value, inclusion);
       }
       JsonTree updated = encodeUpdatedTree(value, inclusion);
@@ -58,6 +60,11 @@ final class RowMerger {
     } catch (IOException e) {
       throw addRemedy(e);
     }
+  }
+
+  /** Returns whether the last {@link #mergeValue} returned the mapper's encoding of its value. */
+  boolean isReplacement() {
+    return isReplacement;
   }
 
   /**
