@@ -4,7 +4,9 @@ import io.revmirror.engine.extract.MarkerTransfer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Times three transfers for each shape of row. Run it with an installation's lib/* as class path. */
+/**
+ * Times three transfers for each shape of row. Run it with an installation's lib/* as class path.
+ */
 public class MarkerTransferCost {
   public static void main(String[] arguments) {
     timeTransfer("equal objects", "[{'a'  :0}]", "[" + "{'a':0,'b':1},".repeat(68_000) + "{}]");
