@@ -55,6 +55,11 @@ final class HistoryAnnouncingConnection implements Connection {
   }
 
   @Override
+  public void limitSocketBacklog() {
+    delegate.limitSocketBacklog();
+  }
+
+  @Override
   public boolean isReceivingMessage(long maxIdleNanos) {
     return delegate.isReceivingMessage(maxIdleNanos);
   }

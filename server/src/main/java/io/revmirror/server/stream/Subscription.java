@@ -29,7 +29,7 @@ public final class Subscription {
   private static final int READS_PER_HOLD = 32;
 
   /** A subscriber that is catching up yields the loop to the others after this much. */
-  private static final int MAX_BYTES_PER_TASK = 256 << 10;
+  static final int MAX_BYTES_PER_TASK = 256 << 10;
 
   /** Below the time after which a mirror leaves a silent node. */
   private static final long MAX_BUDGET_DELAY_NANOS = MILLISECONDS.toNanos(100);
