@@ -300,7 +300,7 @@ public final class Subscription {
   /** Delays only a subscriber whose lag is shrinking, so that no budget prevents catching up. */
   private long reserveBudget(int byteCount) {
     long lagRevisions = feed.getRevision() - revision;
-    if (byteCount == 0 || lagRevisions >= minLagRevisions) {
+    if (byteCount == 0 || lagRevisions >= minLagRevisions || feed.isRecent(revision)) {
       return 0;
     }
     minLagRevisions = lagRevisions;
