@@ -84,7 +84,7 @@ final class ReloadStorm {
             .mapToObj(index -> new Machine("loader" + index, fleet.scheduler, fleet.network))
             .toList();
     double capacity = storm.limitLinks(bottleneck, bytesPerSecond);
-    storm.addNoise(noise);
+    addNoise(fleet, noise);
     fleet.runInterval(3);
     double healthyMillis = fleet.getP99Millis();
     for (Machine loader : loaders) {
@@ -99,28 +99,30 @@ final class ReloadStorm {
         healthyMillis, onsetMillis, fleet.getP99Millis(), storm.receivedBytes / capacity / seconds);
   }
 
-  private void addNoise(Noise noise) {
+  static void addNoise(SimulatedFleet fleet, Noise noise) {
     List<Machine> all = fleet.network.getMachines();
     switch (noise) {
       case NONE -> {}
       case JITTER_AND_STALLS -> {
-        addNoise(Noise.JITTER);
-        addNoise(Noise.SHORT_STALLS);
+        addNoise(fleet, Noise.JITTER);
+        addNoise(fleet, Noise.SHORT_STALLS);
       }
       case JITTER -> fleet.network.delayLinks(all, all, MILLISECONDS.toNanos(4), FAULT_NANOS);
-      case SHORT_STALLS -> all.forEach(machine -> repeatStall(machine, MILLISECONDS.toNanos(3)));
-      case LONG_STALLS -> all.forEach(machine -> repeatStall(machine, MILLISECONDS.toNanos(25)));
+      case SHORT_STALLS ->
+          all.forEach(machine -> repeatStall(fleet, machine, MILLISECONDS.toNanos(3)));
+      case LONG_STALLS ->
+          all.forEach(machine -> repeatStall(fleet, machine, MILLISECONDS.toNanos(25)));
     }
   }
 
-  private void repeatStall(Machine machine, long meanNanos) {
+  private static void repeatStall(SimulatedFleet fleet, Machine machine, long meanNanos) {
     RandomGenerator random = fleet.scheduler.getRandom();
     long stallNanos = (long) (meanNanos * random.nextExponential());
     if (machine.isRunning()) {
       machine.getProcess().pauseFor(stallNanos);
     }
     long runNanos = (long) (meanNanos * (1 / STALL_SHARE - 1) * random.nextExponential());
-    fleet.scheduler.schedule(stallNanos + runNanos, () -> repeatStall(machine, meanNanos));
+    fleet.scheduler.schedule(stallNanos + runNanos, () -> repeatStall(fleet, machine, meanNanos));
   }
 
   /** Returns the bytes per second that the followers can send together. */
