@@ -14,12 +14,13 @@ import io.revmirror.engine.memory.NativeMemory;
  * The layout of a {@link TreeNode} of height 0.
  *
  * <pre>
- * leaf  = header entry[entryCount + 1] keyBytes rowId:32[memberCount]
+ * leaf  = header entry[entryCount + 1] keyBytes member:32[memberCount]
  * entry = firstRank:32 keyOffset:32
  * </pre>
  *
  * <p>An entry is a run of members with one index key, and covers the ranks from its own {@code
- * firstRank} to the next entry's. Row keys are not stored.
+ * firstRank} to the next entry's. A member is a row id, which {@link CriticalBits} may follow. Row
+ * keys are not stored.
  */
 final class Leaf {
   static final int MAX_BYTES = 512;
@@ -88,11 +89,20 @@ final class Leaf {
   }
 
   static int getRowId(long leaf, int rank) {
+    return getMember(leaf, rank) >>> getRowIdShift(leaf);
+  }
+
+  /** Returns the number of bits in each member that follow the row id. */
+  static int getRowIdShift(long leaf) {
+    return CriticalBits.BIT_COUNT & ~(TreeNode.getWindowOffset(leaf) >> (Integer.SIZE - 1));
+  }
+
+  static int getMember(long leaf, int rank) {
     return getInt(leaf + getMemberOffset(leaf, rank));
   }
 
-  static void setRowId(long leaf, int rank, int rowId) {
-    putInt(leaf + getMemberOffset(leaf, rank), rowId);
+  static void setMember(long leaf, int rank, int member) {
+    putInt(leaf + getMemberOffset(leaf, rank), member);
   }
 
   /** Returns whether {@code leaf} has one run with the empty key, as in a tree of rows. */

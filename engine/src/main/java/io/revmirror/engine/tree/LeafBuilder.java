@@ -47,13 +47,28 @@ final class LeafBuilder {
     return this;
   }
 
-  LeafBuilder appendMembersFrom(long leaf, int fromRank) {
-    return appendMembers(leaf, fromRank, Leaf.getMemberCount(leaf));
+  /** Appends all members of {@code leaf}, without their {@link CriticalBits}. */
+  LeafBuilder appendLeaf(long leaf) {
+    int offset = payloadBytes;
+    appendMembers(leaf, 0, Leaf.getMemberCount(leaf));
+    int rowIdShift = Leaf.getRowIdShift(leaf);
+    for (; offset < payloadBytes; offset += Integer.BYTES) {
+      ROW_ID.set(payload, offset, (int) ROW_ID.get(payload, offset) >>> rowIdShift);
+    }
+    return this;
   }
 
-  LeafBuilder appendMembers(long leaf, int fromRank, int toRank) {
+  /** Returns a leaf with a range of the members of {@code leaf}. The builder must be empty. */
+  long copyMembers(long leaf, int fromRank, int toRank, long firstEpoch) {
+    appendMembers(leaf, fromRank, toRank);
+    long copy = buildLeaf(firstEpoch);
+    TreeNode.setWindowOffset(copy, TreeNode.getWindowOffset(leaf));
+    return copy;
+  }
+
+  private void appendMembers(long leaf, int fromRank, int toRank) {
     if (fromRank == toRank) {
-      return this;
+      return;
     }
     copyEntries(
         leaf, findFirstNewRun(leaf, fromRank), Leaf.findRunByRank(leaf, toRank - 1) + 1, fromRank);
@@ -62,7 +77,6 @@ final class LeafBuilder {
     NativeMemory.copyToArray(
         leaf + Leaf.getMemberOffset(leaf, fromRank), payload, payloadBytes, length);
     payloadBytes += length;
-    return this;
   }
 
   int getMemberCount() {

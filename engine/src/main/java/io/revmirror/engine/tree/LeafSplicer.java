@@ -1,5 +1,7 @@
 package io.revmirror.engine.tree;
 
+import static io.revmirror.engine.memory.NativeMemory.getInt;
+import static io.revmirror.engine.memory.NativeMemory.putInt;
 import static io.revmirror.engine.tree.Leaf.ENTRY_BYTES;
 
 import io.revmirror.engine.memory.NativeMemory;
@@ -15,9 +17,27 @@ final class LeafSplicer {
     this.nodes = nodes;
   }
 
-  long insertIntoRun(long leaf, int run, int rank, int rowId) {
+  /** Inserts {@code rowId} at the result of a finished {@code search} of {@code run}. */
+  long insertIntoRun(long leaf, int run, RunSearch search, int rowId) {
+    // The leaf is read first, because it may be edited in place, and a copy is not cached yet.
+    int rank = search.getRank();
+    int memberOffset = Leaf.getMemberOffset(leaf, rank);
+    if (!search.fitsWindow() || !CriticalBits.canAnnotate(rowId)) {
+      return setPlainMember(resizeRun(leaf, run, rank, 1), memberOffset, rowId);
+    }
+    int criticalBit = search.getCriticalBit();
+    if (!search.isCloserToSuccessor()) {
+      long target = resizeRun(leaf, run, rank, 1);
+      putInt(target + memberOffset, CriticalBits.encodeMember(rowId, criticalBit));
+      return target;
+    }
+    int successor = getInt(leaf + memberOffset);
+    int inheritedBit = CriticalBits.getCriticalBit(Leaf.getPayloadAddress(leaf), rank);
     long target = resizeRun(leaf, run, rank, 1);
-    Leaf.setRowId(target, rank, rowId);
+    putInt(target + memberOffset, CriticalBits.encodeMember(rowId, inheritedBit));
+    putInt(
+        target + memberOffset + Integer.BYTES,
+        CriticalBits.replaceCriticalBit(successor, criticalBit));
     return target;
   }
 
@@ -26,14 +46,40 @@ final class LeafSplicer {
     long target = resizeEntries(leaf, run, edit.indexKeyLength, 1);
     NativeMemory.copyFromArray(
         edit.position.buffer, 0, target + Leaf.getKeyOffset(target, run), edit.indexKeyLength);
-    Leaf.setRowId(target, Leaf.getFirstRank(target, run), edit.rowId);
+    int memberOffset = Leaf.getMemberOffset(target, Leaf.getFirstRank(target, run));
+    if (!CriticalBits.canAnnotate(edit.rowId)) {
+      return setPlainMember(target, memberOffset, edit.rowId);
+    }
+    putInt(target + memberOffset, edit.rowId << Leaf.getRowIdShift(target));
     return target;
   }
 
   long removeMember(long leaf, int run, int rank) {
-    return Leaf.getFirstRank(leaf, run + 1) - Leaf.getFirstRank(leaf, run) > 1
-        ? resizeRun(leaf, run, rank, -1)
-        : resizeEntries(leaf, run, Leaf.getKeyLength(leaf, run), -1);
+    int runEndRank = Leaf.getFirstRank(leaf, run + 1);
+    if (runEndRank - Leaf.getFirstRank(leaf, run) == 1) {
+      return resizeEntries(leaf, run, Leaf.getKeyLength(leaf, run), -1);
+    }
+    if (rank + 1 == runEndRank || TreeNode.getWindowOffset(leaf) == CriticalBits.NO_WINDOW) {
+      return resizeRun(leaf, run, rank, -1);
+    }
+    long payload = Leaf.getPayloadAddress(leaf);
+    int criticalBit =
+        Math.max(
+            CriticalBits.getCriticalBit(payload, rank),
+            CriticalBits.getCriticalBit(payload, rank + 1));
+    int successor = CriticalBits.replaceCriticalBit(Leaf.getMember(leaf, rank + 1), criticalBit);
+    int memberOffset = Leaf.getMemberOffset(leaf, rank);
+    long target = resizeRun(leaf, run, rank, -1);
+    putInt(target + memberOffset, successor);
+    return target;
+  }
+
+  private static long setPlainMember(long leaf, int memberOffset, int rowId) {
+    if (TreeNode.getWindowOffset(leaf) != CriticalBits.NO_WINDOW) {
+      CriticalBits.removeAnnotations(leaf);
+    }
+    putInt(leaf + memberOffset, rowId);
+    return leaf;
   }
 
   /** Opens a gap for a member if {@code delta} is 1, and removes the member if it is -1. */
@@ -66,6 +112,7 @@ final class LeafSplicer {
     int memberShift = keyShift + delta * Integer.BYTES;
 
     long target = nodes.allocateLeaf(sizeBytes + memberShift, runCount + delta);
+    TreeNode.setWindowOffset(target, TreeNode.getWindowOffset(leaf));
     Leaf.copyEntries(leaf, 0, run + 1 - removedCount, target, 0, entryShift);
     Leaf.copyEntries(leaf, run + removedCount, runCount + 1, target + entryShift, delta, keyShift);
     copyRange(leaf, Leaf.getKeyOffset(leaf, 0), keyOffset, target + entryShift);

@@ -44,6 +44,12 @@ final class Position {
         address, prefixLength, buffer, 0, Math.min(prefixLength, length));
   }
 
+  /** Returns the word of {@link CriticalBits} at {@code offset}, which may exceed the length. */
+  long getWord(int offset) {
+    return CriticalBits.createWord(
+        (long) WORD.get(buffer, Math.min(offset, length)), length - offset);
+  }
+
   /** Returns the four bytes from {@code offset}, padded with zeros, as an unsigned number. */
   long getHead(int offset) {
     return (long) WORD.get(buffer, offset) >>> Integer.SIZE;

@@ -10,6 +10,7 @@ final class TreeBalancer {
   private final RowIdTable rowIds;
   private final LeafBuilder leafBuilder;
   private final BranchBuilder branchBuilder;
+  private final CriticalBits criticalBits;
 
   private record Split(long left, byte[] separator, long right) {}
 
@@ -18,6 +19,7 @@ final class TreeBalancer {
     this.rowIds = rowIds;
     this.leafBuilder = nodes.createLeafBuilder();
     this.branchBuilder = nodes.createBranchBuilder();
+    this.criticalBits = new CriticalBits(rowIds);
   }
 
   /**
@@ -70,9 +72,10 @@ final class TreeBalancer {
     long right = entry == 0 ? Branch.getChild(branch, 1) : child;
     long merged;
     if (TreeNode.isLeaf(child)) {
-      leafBuilder.appendMembersFrom(left, 0).appendMembersFrom(right, 0);
+      leafBuilder.appendLeaf(left).appendLeaf(right);
       nodes.discardBlock(right);
-      merged = replaceLeaf(left);
+      nodes.discardBlock(left);
+      merged = leafBuilder.buildLeaf(nodes.getUnpublishedEpoch());
     } else {
       branchBuilder
           .appendEntriesFrom(left, 0)
@@ -103,10 +106,13 @@ final class TreeBalancer {
   }
 
   private Split splitLeaf(long leaf) {
-    int middle = Leaf.getMemberCount(leaf) / 2;
-    long left = leafBuilder.appendMembers(leaf, 0, middle).buildLeaf(nodes.getUnpublishedEpoch());
-    leafBuilder.appendMembersFrom(leaf, middle);
-    long right = replaceLeaf(leaf);
+    int memberCount = Leaf.getMemberCount(leaf);
+    long left = leafBuilder.copyMembers(leaf, 0, memberCount / 2, nodes.getUnpublishedEpoch());
+    long right =
+        leafBuilder.copyMembers(leaf, memberCount / 2, memberCount, nodes.getUnpublishedEpoch());
+    nodes.discardBlock(leaf);
+    criticalBits.annotateLeaf(left);
+    criticalBits.annotateLeaf(right);
     return new Split(left, TreeSearch.computeSeparator(left, right, rowIds), right);
   }
 
@@ -119,12 +125,6 @@ final class TreeBalancer {
             .buildBranch(TreeNode.getHeight(branch), nodes.getUnpublishedEpoch());
     branchBuilder.appendEntriesFrom(branch, middle);
     return new Split(left, separator, replaceBranch(branch));
-  }
-
-  /** Discards {@code oldLeaf}, and returns the content of the builder. */
-  private long replaceLeaf(long oldLeaf) {
-    nodes.discardBlock(oldLeaf);
-    return leafBuilder.buildLeaf(nodes.getUnpublishedEpoch());
   }
 
   /** Discards {@code oldBranch}, and returns the content of the builder. */

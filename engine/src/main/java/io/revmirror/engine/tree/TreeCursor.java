@@ -21,6 +21,7 @@ public final class TreeCursor {
 
   private long leaf;
   private long leafPayload;
+  private int rowIdShift;
   private int leafStartRank;
   private int leafEndRank;
 
@@ -82,7 +83,8 @@ public final class TreeCursor {
     if (rank < leafStartRank || rank >= leafEndRank) {
       seekLeaf();
     }
-    return NativeMemory.getInt(leafPayload + (long) (rank - leafStartRank) * Integer.BYTES);
+    return NativeMemory.getInt(leafPayload + (long) (rank - leafStartRank) * Integer.BYTES)
+        >>> rowIdShift;
   }
 
   /** Returns the current member's index key. Members of one run share the array. */
@@ -112,6 +114,7 @@ public final class TreeCursor {
     }
     leaf = node;
     leafPayload = Leaf.getPayloadAddress(node);
+    rowIdShift = Leaf.getRowIdShift(node);
     leafStartRank = startRank;
     leafEndRank = startRank + Leaf.getMemberCount(node);
     if (prefetchedTable != NativeMemory.NULL) {
@@ -121,8 +124,8 @@ public final class TreeCursor {
 
   private void prefetchTableEntries() {
     for (long index = 0; index < leafEndRank - leafStartRank; index++) {
-      long rowId = NativeMemory.getInt(leafPayload + index * Integer.BYTES);
-      NativeMemory.prefetchLine(prefetchedTable + rowId * prefetchedEntryBytes);
+      int rowId = NativeMemory.getInt(leafPayload + index * Integer.BYTES) >>> rowIdShift;
+      NativeMemory.prefetchLine(prefetchedTable + (long) rowId * prefetchedEntryBytes);
     }
   }
 
