@@ -55,6 +55,7 @@ A removal of an absent element now fails beside one that includes its members. A
 | 470,000 numbers, 940 kB | 175 | 28 |
 
 The first row had been reported to take 10 s on a cluster, which suggested a quadratic step. That guess was wrong: the old code was linear, and that put took 0.7 to 0.9 s on busy processors.
-It now takes 0.2 s on 12 CPUs, as does the commit over 70 rows. `journal/drivers/MarkerTransferCost.java` prints the table.
+The 7.5 s above were measured with an intermediate version that still built trees, on overloaded processors.
+That put now takes 0.2 s on 12 CPUs, as does the commit over 70 rows. On eight processors that other jobs overloaded, the commit took 0.4 to 3.3 s. `journal/drivers/MarkerTransferCost.java` prints the table.
 
 **Tests.** `JsonUpdatesTest`, `MarkerTransferTest`, `ImpliedMembersTest` and `SetUpdatePropertyTest`.
