@@ -23,8 +23,8 @@ A repeated call takes one more transaction. A first call takes none.
 
 ## Related cases
 
-An `unlock` without a deadline that the client abandons can release the next acquisition with that lease, because the request names only the key. An abandoned `lock` that has just reached the head of the queue holds
-the lock until its lease ends, because a repetition may have been told that it holds it. The manual gives the remedy for both: a new lease.
+An abandoned `unlock`, and a cancellation during the takeover, have [their own entry](bug-abandoned-unlock-releases-next-acquisition.md). An abandoned `lock` that has just reached the head of the queue holds
+the lock until its lease ends, because a repetition may have been told that it holds it. The manual gives the remedy: call again, or revoke the lease.
 
 ## Test
 

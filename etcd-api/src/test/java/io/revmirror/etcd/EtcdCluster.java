@@ -92,7 +92,8 @@ final class EtcdCluster implements AutoCloseable {
     environment.close();
   }
 
-  private EtcdServer startServer(int nodeId) throws IOException {
+  /** The new server replaces any other as the handler of the node's requests as a leader. */
+  EtcdServer startServer(int nodeId) throws IOException {
     return EtcdServer.start(
         new Endpoint("127.0.0.1", 0), store.getNode(nodeId).getService().join(), environment);
   }

@@ -52,6 +52,7 @@ public final class ConnectionPinger extends ServerTransportFilter {
   private void schedulePing(Channel channel, WriteGate gate) {
     long intervalNanos =
         Math.max(MIN_INTERVAL_NANOS, connectionCount.get() * INTERVAL_NANOS_PER_CONNECTION);
+    gate.setPingIntervalNanos(intervalNanos);
     var _ = channel.eventLoop().schedule(() -> sendPing(channel, gate), intervalNanos, NANOSECONDS);
   }
 

@@ -37,7 +37,10 @@ public final class Http2Call {
   /** The compression flag and the length. */
   private static final int MESSAGE_PREFIX_BYTES = 5;
 
-  /** The user agents of libraries that repeat a call after {@code REFUSED_STREAM}. */
+  /**
+   * The user agents of libraries that repeat a call after {@code REFUSED_STREAM}, and read their
+   * sockets while they are idle.
+   */
   private static final Pattern REPEATING_USER_AGENT =
       Pattern.compile("\\bgrpc-(go|java-netty|node-js)/");
 
@@ -97,6 +100,11 @@ public final class Http2Call {
       return refusal;
     }
     return gate.admitWrite(arrival, callContext);
+  }
+
+  /** Returns when the client may have sent this call, assuming that any stall has delayed it. */
+  public long estimateSendNanos() {
+    return arrival.estimateSendNanos(REPEATING_USER_AGENT.matcher(userAgent).find());
   }
 
   /** Records that the leader has applied a write of this call, whose response is yet to be sent. */

@@ -59,6 +59,9 @@ final class WriteGate extends Http2FrameListenerDecorator {
   private static final long MIN_REFRESH_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
   private static final int MAX_PING_COUNT = 8;
 
+  /** Exceeds the 300 ms by which the conversion to the leader's clock can move a time back. */
+  private static final long SEND_TIME_MARGIN_NANOS = MILLISECONDS.toNanos(500);
+
   /** Differs from the payloads of gRPC's own pings. */
   static final long PING_PAYLOAD = 0x7265766d6972726fL;
 
@@ -67,8 +70,20 @@ final class WriteGate extends Http2FrameListenerDecorator {
    *
    * @param priorPingNanos when the last PING that had been acknowledged by then was sent
    * @param stallNanos for how long the acknowledgment of the next PING had been overdue, or 0
+   * @param expectedNanos by when the call would have arrived if neither the network, the client nor
+   *     this node had stalled since that PING
    */
-  record Arrival(long arrivalNanos, long priorPingNanos, long stallNanos) {}
+  record Arrival(long arrivalNanos, long priorPingNanos, long stallNanos, long expectedNanos) {
+
+    /**
+     * Returns a time by which a call that began this stall had been sent.
+     *
+     * @param acknowledgesWhileIdle false if an overdue PING may mean that the client was idle
+     */
+    long estimateSendNanos(boolean acknowledgesWhileIdle) {
+      return (acknowledgesWhileIdle ? expectedNanos : arrivalNanos) + SEND_TIME_MARGIN_NANOS;
+    }
+  }
 
   /** A periodic PING measures no round trip, because an idle client may not read its socket. */
   private record Ping(long sendNanos, boolean isPeriodic) {}
@@ -88,6 +103,8 @@ final class WriteGate extends Http2FrameListenerDecorator {
   private final Set<PendingWrite> pendingWrites = new LinkedHashSet<>();
   private final Queue<Ping> unacknowledgedPings = new ArrayDeque<>();
   private long acknowledgedPingNanos;
+  private boolean hasAcknowledgedPing;
+  private long pingIntervalNanos;
   private long lastRoundTripNanos;
 
   /** The lower of the last two round trips, so that one late acknowledgment does not raise it. */
@@ -119,7 +136,18 @@ final class WriteGate extends Http2FrameListenerDecorator {
     long nowNanos = ticker.nanoTime();
     Ping oldest = unacknowledgedPings.peek();
     long stallNanos = oldest == null ? 0 : nowNanos - oldest.sendNanos() - 2 * lastRoundTripNanos;
-    return new Arrival(nowNanos, acknowledgedPingNanos, Math.max(0, stallNanos));
+    long lastContactNanos =
+        hasAcknowledgedPing || oldest == null ? acknowledgedPingNanos : oldest.sendNanos();
+    long silenceNanos = nowNanos - lastContactNanos - pingIntervalNanos - 2 * roundTripNanos;
+    return new Arrival(
+        nowNanos,
+        acknowledgedPingNanos,
+        Math.max(0, stallNanos),
+        nowNanos - Math.max(0, silenceNanos));
+  }
+
+  void setPingIntervalNanos(long pingIntervalNanos) {
+    this.pingIntervalNanos = pingIntervalNanos;
   }
 
   /** Returns whether a stall of over a quarter of the timeout preceded {@code arrival}. */
@@ -176,6 +204,7 @@ final class WriteGate extends Http2FrameListenerDecorator {
     }
     Ping ping = unacknowledgedPings.remove();
     acknowledgedPingNanos = ping.sendNanos();
+    hasAcknowledgedPing = true;
     if (!ping.isPeriodic()) {
       long sampleNanos = ticker.nanoTime() - acknowledgedPingNanos;
       roundTripNanos = Math.min(sampleNanos, lastRoundTripNanos);

@@ -43,6 +43,7 @@ import io.revmirror.server.validation.CostMeter;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
@@ -186,14 +187,17 @@ public final class KvService implements BindableService {
     var _ =
         responder
             .sendResponse(
-                observer, sizeGetter, () -> runTransaction(request, memory).thenApply(converter))
+                observer,
+                sizeGetter,
+                () -> runTransaction(request, memory, _ -> {}).thenApply(converter))
             .whenComplete((_, _) -> memory.close());
   }
 
-  private CompletableFuture<TxnResponse> runAndDecodeTransaction(TxnRequest request) {
+  private CompletableFuture<TxnResponse> runAndDecodeTransaction(
+      TxnRequest request, Consumer<LeaderRequest.Builder> writeOptions) {
     ResponseMemory memory = new ResponseMemory(MAX_READ_RESPONSE_BYTES);
     return CompletableFuture.completedFuture(request)
-        .thenCompose(_ -> runTransaction(request, memory))
+        .thenCompose(_ -> runTransaction(request, memory, writeOptions))
         .thenApply(KvService::decodeResponse)
         .whenComplete((_, _) -> memory.close());
   }
@@ -207,12 +211,14 @@ public final class KvService implements BindableService {
   }
 
   private CompletableFuture<EncodedTxnResponse> runTransaction(
-      TxnRequest request, ResponseMemory memory) {
+      TxnRequest request, ResponseMemory memory, Consumer<LeaderRequest.Builder> writeOptions) {
     Caller caller = Caller.getCurrent();
     return switch (TxnValidator.validateRequest(request, caller.identity())) {
       case WRITE -> {
         responder.requireCapacity(caller.clientId(), 0);
-        yield submitWrite(caller.createLeaderRequest().setTxn(request).build());
+        LeaderRequest.Builder write = caller.createLeaderRequest().setTxn(request);
+        writeOptions.accept(write);
+        yield submitWrite(write.build());
       }
       case LINEARIZABLE_READ ->
           runRead(caller, request, memory, Context.current(), store.openLinearizableView());

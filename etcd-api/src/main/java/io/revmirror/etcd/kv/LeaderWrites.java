@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.Context;
 import io.grpc.Deadline;
+import io.grpc.Status;
 import io.revmirror.engine.batch.CommitAuthor;
 import io.revmirror.etcd.api.EncodedTxnResponse;
 import io.revmirror.etcd.api.LeaderRequest;
@@ -12,6 +13,7 @@ import io.revmirror.etcd.api.PutRequest;
 import io.revmirror.etcd.api.RequestOp;
 import io.revmirror.etcd.api.ResponseHeader;
 import io.revmirror.etcd.api.TxnRequest;
+import io.revmirror.etcd.call.EtcdErrors;
 import io.revmirror.etcd.call.EtcdMessages;
 import io.revmirror.etcd.call.Http2Call;
 import io.revmirror.etcd.call.UnaryResponder;
@@ -38,17 +40,23 @@ import java.util.function.Supplier;
  */
 final class LeaderWrites {
 
-  /** Aborts a write whose response exceeds what the receiving node has reserved. */
-  private static final class OversizedResponseException extends RuntimeException {
+  /** Aborts a write on the leader, with a {@code reply} that tells the receiving node why. */
+  private static final class RefusalException extends RuntimeException {
     private static final long serialVersionUID = 1;
-    private final int responseBytes;
+    private final EncodedTxnResponse reply;
 
-    OversizedResponseException(int responseBytes) {
-      super("the response has " + responseBytes + " bytes", null, false, false);
-      this.responseBytes = responseBytes;
+    RefusalException(EncodedTxnResponse reply) {
+      super("the leader has refused the write", null, false, false);
+      this.reply = reply;
     }
   }
 
+  /** No client library repeats a call that fails with {@code ABORTED}. */
+  private static final Status UNLOCK_DELAYED =
+      Status.ABORTED.withDescription(
+          "the unlock was delayed, and its lease has requested the lock again meanwhile; repeat it if the lock is still to be released");
+
+  private final RecentLockCalls lockCalls = new RecentLockCalls();
   private final StoreService store;
   private final UnaryResponder responder;
   private final Environment environment;
@@ -104,8 +112,10 @@ final class LeaderWrites {
   /** {@code TIMEOUT} means that no leader has accepted the request, so it may be sent again. */
   private CompletableFuture<EncodedTxnResponse> submitAdmitted(
       LeaderRequest request, WriteAdmission admission, Context context, Http2Call call) {
+    LeaderRequest timedRequest =
+        request.hasUnlockKey() ? addSendTime(request, admission.deadline(), call) : request;
     CompletableFuture<EncodedTxnResponse> response =
-        callLeader(request, KvService.SMALL_RESPONSE_BYTES, admission.deadline(), context)
+        callLeader(timedRequest, KvService.SMALL_RESPONSE_BYTES, admission.deadline(), context)
             .whenComplete(
                 (_, error) -> {
                   if (error == null) {
@@ -128,6 +138,15 @@ final class LeaderWrites {
                     : CompletableFuture.failedFuture(error));
   }
 
+  /** Only the deadline is converted to the leader's clock, so the time is relative to it. */
+  private static LeaderRequest addSendTime(
+      LeaderRequest request, Deadline deadline, Http2Call call) {
+    long deadlineNanos = System.nanoTime() + deadline.timeRemaining(NANOSECONDS);
+    return request.toBuilder()
+        .setSentBeforeDeadlineNanos(deadlineNanos - call.estimateSendNanos())
+        .build();
+  }
+
   /**
    * The response of an applied write cannot be refused, so a large one needs a reservation first.
    */
@@ -142,6 +161,7 @@ final class LeaderWrites {
         .thenCompose(this::completeReply)
         .thenCompose(
             response -> {
+              EtcdErrors.requireCondition(!response.getIsUnlockDelayed(), UNLOCK_DELAYED);
               long requiredBytes = response.getOversizedResponseBytes();
               if (requiredBytes == 0) {
                 return CompletableFuture.completedFuture(response);
@@ -167,7 +187,16 @@ final class LeaderWrites {
           store.requireNotRevoked(request.getIdentity());
           request.getAliasesList().forEach(store::requireNotRevoked);
           deadline.requireNotPassed();
+          if (request.hasUnlockKey()) {
+            requireNoReacquisition(request, deadline);
+          }
         };
+    // An Unlock that has passed its last check precedes this transaction.
+    if (request.hasLockKey()) {
+      lockCalls.recordLock(request.getLockKey(), System.nanoTime());
+    } else if (request.hasUnlockKey()) {
+      lockCalls.recordUnlock(request.getUnlockKey());
+    }
     if (request.hasCompaction()) {
       return store
           .raiseCompactRevision(request.getCompaction().getRevision(), admissionCheck)
@@ -191,13 +220,17 @@ final class LeaderWrites {
         .thenCompose(result -> encodeResult(request, result))
         .exceptionallyCompose(
             error ->
-                error.getCause() instanceof OversizedResponseException oversized
-                    ? CompletableFuture.completedFuture(
-                        encodeReply(
-                            EncodedTxnResponse.newBuilder()
-                                .setOversizedResponseBytes(oversized.responseBytes),
-                            0))
+                error.getCause() instanceof RefusalException refusal
+                    ? CompletableFuture.completedFuture(encodeReply(refusal.reply.toBuilder(), 0))
                     : CompletableFuture.failedFuture(error));
+  }
+
+  private void requireNoReacquisition(LeaderRequest unlock, ForwardedDeadline deadline) {
+    long sendNanos =
+        System.nanoTime() + deadline.getRemainingNanos() - unlock.getSentBeforeDeadlineNanos();
+    if (lockCalls.isReacquiredAfter(unlock.getUnlockKey(), sendNanos)) {
+      throw new RefusalException(EncodedTxnResponse.newBuilder().setIsUnlockDelayed(true).build());
+    }
   }
 
   private static void forEachPut(TxnRequest request, BiConsumer<byte[], byte[]> rowSink) {
@@ -228,7 +261,8 @@ final class LeaderWrites {
         int responseBytes =
             response.getSerializedSize(); // Memoized, so the core loop need not compute it.
         if (maxResponseBytes > 0 && responseBytes > maxResponseBytes) {
-          throw new OversizedResponseException(responseBytes);
+          throw new RefusalException(
+              EncodedTxnResponse.newBuilder().setOversizedResponseBytes(responseBytes).build());
         }
         return response;
       }

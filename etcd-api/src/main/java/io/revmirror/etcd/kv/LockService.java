@@ -8,6 +8,7 @@ import io.revmirror.engine.model.Lease;
 import io.revmirror.etcd.api.Compare;
 import io.revmirror.etcd.api.DeleteRangeRequest;
 import io.revmirror.etcd.api.KeyValue;
+import io.revmirror.etcd.api.LeaderRequest;
 import io.revmirror.etcd.api.LockGrpc;
 import io.revmirror.etcd.api.LockRequest;
 import io.revmirror.etcd.api.LockResponse;
@@ -19,14 +20,16 @@ import io.revmirror.etcd.api.UnlockRequest;
 import io.revmirror.etcd.api.UnlockResponse;
 import io.revmirror.etcd.call.Caller;
 import io.revmirror.etcd.call.EtcdErrors;
+import io.revmirror.etcd.call.Http2Call;
 import io.revmirror.etcd.call.UnaryResponder;
 import io.revmirror.etcd.watch.BatchDispatcher;
 import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.protocol.security.Identity;
 import io.revmirror.server.service.StoreService;
 import io.revmirror.server.validation.LeaseDraft;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.Consumer;
 
 /**
  * etcd's server-side locks, which jetcd uses. They exclude those of {@code etcdctl lock}: each
@@ -34,21 +37,25 @@ import java.util.function.Function;
  * lock. Every step is a transaction of the caller, with its roles and limits.
  */
 final class LockService extends LockGrpc.LockImplBase {
+  /** Needs the context of the call, and the loop of its channel for a write. */
+  interface TransactionRunner {
+    CompletableFuture<TxnResponse> runTransaction(
+        TxnRequest request, Consumer<LeaderRequest.Builder> writeOptions);
+  }
+
   private static final Status KEY_LOST =
       Status.ABORTED.withDescription("mutex: session is expired");
 
   private final UnaryResponder responder;
-  private final Function<TxnRequest, CompletableFuture<TxnResponse>> transactionRunner;
+  private final TransactionRunner transactionRunner;
   private final LeaderWrites leader;
   private final BatchDispatcher dispatcher;
 
-  /**
-   * {@code transactionRunner} needs the context of the call, and {@code loop} follows the commits.
-   */
+  /** {@code loop} follows the commits. */
   LockService(
       StoreService store,
       UnaryResponder responder,
-      Function<TxnRequest, CompletableFuture<TxnResponse>> transactionRunner,
+      TransactionRunner transactionRunner,
       LeaderWrites leader,
       EventLoop loop) {
     this.responder = responder;
@@ -64,13 +71,34 @@ final class LockService extends LockGrpc.LockImplBase {
 
   @Override
   public void unlock(UnlockRequest request, StreamObserver<UnlockResponse> observer) {
+    Identity identity = Caller.getCurrent().identity();
+    long sendNanos = Http2Call.getCurrent().estimateSendNanos();
+    TxnRequest deletion =
+        TxnRequest.newBuilder().addSuccess(createDeletion(request.getKey())).build();
     responder.sendResponse(
         observer,
         () ->
             transactionRunner
-                .apply(TxnRequest.newBuilder().addSuccess(createDeletion(request.getKey())).build())
+                .runTransaction(deletion, write -> write.setUnlockKey(request.getKey()))
+                .exceptionallyCompose(
+                    error ->
+                        CompletableFuture.failedFuture(
+                            preventLateRepetition(error, identity, sendNanos)))
                 .thenApply(
                     reply -> UnlockResponse.newBuilder().setHeader(reply.getHeader()).build()));
+  }
+
+  /**
+   * jetcd repeats a call that fails with {@code UNAVAILABLE}, also after its caller has stopped
+   * waiting, and a repetition does not show its age. etcd's lock service fails with {@code
+   * UNKNOWN}.
+   */
+  private static Throwable preventLateRepetition(
+      Throwable error, Identity identity, long sendNanos) {
+    Status status = EtcdErrors.fromException(error, identity);
+    return status.getCode() == Status.Code.UNAVAILABLE && System.nanoTime() - sendNanos > 0
+        ? Status.DEADLINE_EXCEEDED.withDescription(status.getDescription()).asRuntimeException()
+        : error;
   }
 
   private static RequestOp.Builder createDeletion(ByteString key) {
@@ -91,6 +119,7 @@ final class LockService extends LockGrpc.LockImplBase {
   private final class Contender {
     private final Context context = Context.current();
     private final Caller caller = Caller.getCurrent();
+    private final Http2Call call = Http2Call.getCurrent();
     private final long leaseId;
     private final ByteString prefix;
     private final ByteString prefixEnd;
@@ -118,7 +147,7 @@ final class LockService extends LockGrpc.LockImplBase {
           .setCountOnly(true);
       creation.addSuccessBuilder().getRequestPutBuilder().setKey(key).setLease(leaseId);
       creation.addFailureBuilder().getRequestRangeBuilder().setKey(key);
-      return enterQueue(transactionRunner.apply(creation.build()), creation.build());
+      return enterQueue(startTransaction(creation.build()), creation.build());
     }
 
     private CompletableFuture<LockResponse> enterQueue(
@@ -146,6 +175,12 @@ final class LockService extends LockGrpc.LockImplBase {
               .addCompare(createComparison(key, Compare.CompareResult.EQUAL, createRevision))
               .addSuccess(RequestOp.newBuilder().setRequestTxn(put));
       return runTransaction(takeover.build())
+          .whenComplete(
+              (_, error) -> {
+                if (error != null) {
+                  leaveQueue(createRevision, existing.getModRevision());
+                }
+              })
           .thenCompose(
               reply -> {
                 if (!reply.getSucceeded()) {
@@ -170,7 +205,12 @@ final class LockService extends LockGrpc.LockImplBase {
 
     private CompletableFuture<TxnResponse> runTransaction(TxnRequest request) {
       return CompletableFuture.completedFuture(request)
-          .thenComposeAsync(transactionRunner, context.fixedContextExecutor(Runnable::run));
+          .thenComposeAsync(
+              this::startTransaction, context.fixedContextExecutor(call::runAfterMessages));
+    }
+
+    private CompletableFuture<TxnResponse> startTransaction(TxnRequest request) {
+      return transactionRunner.runTransaction(request, write -> write.setLockKey(key));
     }
 
     /** Returns a transaction that takes its failure branch if an earlier contender exists. */
