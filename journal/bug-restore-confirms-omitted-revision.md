@@ -8,8 +8,13 @@ A model checking restores found it, also in 0.4.0. After a backup, a revocation 
 They cannot refuse a process's floor, as those of a vouch do: running clients must follow a restore, and their blind writes carry the old floor as the read revision.
 A model that checked this saved a blind write from a client that had not yet noticed the restore, so an attempt checks again once it has a leader (`CommitAttemptTest`).
 
-**Open.** A `restore` of 0.4.0 records no range, its `backup` drops the earlier ones, and its client does not check them. The missing bounds cannot be derived later.
-`RestoreAfterRecoveryTest.backupOfAnEarlierClientKeepsTheOmittedRevisions` is an expected failure.
+**Files without ranges.** A `restore` of 0.4.0 records no range, and its `backup` drops the earlier ones. A model that reviewed the argument below found that the store's *first* jump needs no exact bounds.
+Counted revisions never reach 10^15, and those from a clock exceed it. So a backup above 10^15 without a range that starts below it has lost one, and the omitted commits lie between the highest counted revision of its rows and 10^15.
+A restore now refuses that range (`RestoredRanges.inferFirstRange`). It may contain kept commits whose rows were all replaced, but no revision that a row has. Only such a file costs a decompression of its rows.
+Test: `RestoreAfterRecoveryTest.backupOfAnEarlierClientKeepsTheRevisionsThatTheFirstRestoreOmitted`.
+
+**Open.** The bounds of a later jump cannot be derived, a running cluster that 0.4.0 restored infers nothing, and a client of 0.4.0 checks no range.
+`RestoreAfterRecoveryTest.backupOfAnEarlierClientKeepsTheRevisionsThatALaterRestoreOmitted` is an expected failure.
 
 A backup holds rows and no history, so such a file is the same in two executions: the cluster was restored at revision 100 and the old one had saved 101,
 or it was restored at 101 and the row of that commit was deleted later. The first must refuse revision 101, and the second confirm it.
@@ -17,7 +22,7 @@ or it was restored at 101 and the row of that commit was deleted later. The firs
 | Remedy | What it breaks |
 |---|---|
 | After restoring a file without ranges, refuse every revision up to its own | Each stored minimum revision and each barrier for a commit that the backup has |
-| Infer a range from the largest gap between the rows' revisions | A later write hides either bound, so it refuses kept commits. |
+| Infer a range from the largest gap between the rows' revisions | Between revisions from clocks, such a gap cannot be told from a long run of commits whose rows were replaced. |
 | Refuse such files | Backups of every release must restore. |
 | Make a client of 0.4.0 check the ranges | It is a released program. |
 

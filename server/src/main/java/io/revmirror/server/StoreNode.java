@@ -78,7 +78,7 @@ public final class StoreNode implements AutoCloseable {
     byte[] leaseTable;
     try (SnapshotFile backup = SnapshotFile.open(disk, backupFile)) {
       firstRevision = RestoredClusterId.getFirstRevision(clusterId, backup.getManifest());
-      skippedRanges = RestoredRanges.listRanges(backup.getManifest(), firstRevision);
+      skippedRanges = RestoredRanges.listRanges(backup, firstRevision);
       BackupAttachment attachment = BackupAttachment.decode(backup.getManifest());
       revocations = requireNonNullElse(attachment.revocations(), RevokedIdentities.NONE);
       leaseTable = attachment.leaseTable();

@@ -7,6 +7,7 @@ import io.revmirror.client.Client;
 import io.revmirror.client.Mirror;
 import io.revmirror.client.RevisionFloor;
 import io.revmirror.client.RevmirrorException;
+import io.revmirror.client.Row;
 import io.revmirror.client.TransactionOptions;
 import io.revmirror.client.View;
 import io.revmirror.client.history.model.BackupSchedule;
@@ -103,7 +104,7 @@ class RestoreAfterRecoveryTest extends BackupFixture {
   }
 
   @Test
-  void backupOfAnEarlierClientKeepsTheOmittedRevisions() throws IOException {
+  void backupOfAnEarlierClientKeepsTheRevisionsThatALaterRestoreOmitted() throws IOException {
     long revision = omitCommitByRestore("first");
     Path backupFile = directory.resolve("second");
     runCommand("backup", backupFile).waitForJson(0);
@@ -111,6 +112,22 @@ class RestoreAfterRecoveryTest extends BackupFixture {
 
     // A known issue: journal/bug-restore-confirms-omitted-revision.md.
     ExpectedFailure.assertFails("to raise a throwable", () -> assertRevisionIsOmitted(revision));
+  }
+
+  @Test
+  void backupOfAnEarlierClientKeepsTheRevisionsThatTheFirstRestoreOmitted() throws IOException {
+    restoreCluster(backupDirectory + " --revision=" + TAIL_REVISION);
+    long keptRevision = commitWrites("", "b=kept");
+    Path backupFile = directory.resolve("file");
+    runCommand("backup", backupFile).waitForJson(0);
+    restoreCluster(copyWithoutRanges(backupFile).toString());
+
+    assertRevisionIsOmitted(TAIL_REVISION + 1);
+    client.waitForPropagation(keptRevision);
+    for (Row<String> row : client.read(view -> view.find(ROWS.selectAll())).value()) {
+      assertThat(client.readAtLeast(row.createRevision(), View::getRevision).value())
+          .isGreaterThan(keptRevision);
+    }
   }
 
   /** Returns {@code backupFile} as 0.4.0 writes it. */
