@@ -11,6 +11,7 @@ A model recorded it as a limit of the [revocation rule](revoked-identities.md), 
 |---|---|
 | Apply the 2 s rule to nodes | Execution 1: the majority needs the data, and the data the majority. |
 | Serve only names in the node's membership | It does not help in execution 2, where the node has missed the removal too. A replacement host with a new name could not take part in a `recover`. |
+| Without a majority, serve only names that are connected as peers | It would pass the test below, but a peer states its own node id, so the caller would first connect as a member. |
 | A revocation waits for every node | No key could be revoked while a node is down, and the stolen machine may be that node. |
 
 If a node's key is stolen, also replace the authority on every node, and stop those that cannot be updated.

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.UnaryOperator;
 
 /** Blocking stubs and one watch stream on an etcd endpoint. */
 final class EtcdConnection implements AutoCloseable {
@@ -33,7 +34,14 @@ final class EtcdConnection implements AutoCloseable {
   private volatile Throwable watchFailure;
 
   EtcdConnection(String address) {
-    channel = ManagedChannelBuilder.forTarget("dns:///" + address).usePlaintext().build();
+    this(address, builder -> builder);
+  }
+
+  EtcdConnection(String address, UnaryOperator<ManagedChannelBuilder<?>> channelOptions) {
+    channel =
+        channelOptions
+            .apply(ManagedChannelBuilder.forTarget("dns:///" + address).usePlaintext())
+            .build();
     getKv().withWaitForReady().range(RangeRequest.newBuilder().setKey(toBytes("ready")).build());
     watchRequests =
         WatchGrpc.newStub(channel)

@@ -4,9 +4,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import io.grpc.Deadline;
+import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.etcd.api.KVGrpc;
 import io.revmirror.etcd.api.KeyValue;
 import io.revmirror.etcd.api.PutRequest;
@@ -66,6 +68,26 @@ class EtcdStalledWriteTest {
         .until(() -> sendDelayedPut("key-" + ++writeCount, valueBytes).get(1, MINUTES).hasHeader());
 
     assertThat(readRows("key-" + writeCount)).map(KeyValue::getVersion).containsExactly(1L);
+  }
+
+  /** The client's retry buffer is 1 KiB here, instead of 16 MiB. */
+  @Test
+  void writeBeyondTheRetryBufferIsSaved() throws IOException {
+    etcd.close();
+    proxy.close();
+    proxy = new DelayingProxy(cluster.getAddress(1));
+    etcd = new EtcdConnection(proxy.getAddress(), builder -> builder.retryBufferSize(1024));
+
+    // An attempt can miss the stall if it follows a ping, or time out if this process stalls.
+    ExpectedFailure.assertFails(
+        "REFUSED_STREAM",
+        () -> {
+          for (int attempt = 0; attempt < 20; attempt++) {
+            Future<PutResponse> response = sendDelayedPut("key", 2048);
+            assertThat(String.valueOf(catchThrowable(() -> response.get(1, MINUTES))))
+                .doesNotContain("REFUSED_STREAM");
+          }
+        });
   }
 
   private Future<PutResponse> sendDelayedPut(String key, int valueBytes) throws IOException {

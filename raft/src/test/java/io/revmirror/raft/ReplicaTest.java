@@ -144,6 +144,28 @@ class ReplicaTest {
 
   @Test
   void leaderCrashBetweenTheEntriesOfAStoppedReplicaBlocksNoElection() {
+    crashLeaderBetweenTheEntriesOfAStoppedReplica();
+
+    assertThat(cluster.waitForLeader().getId()).isIn(2, 3);
+  }
+
+  @Test
+  void candidatesThatForgetTheCommitOfAStoppedReplicaElectALeader() {
+    crashLeaderBetweenTheEntriesOfAStoppedReplica();
+    for (int id : List.of(2, 3)) {
+      cluster.getNode(id).crash();
+      cluster.getNode(id).start();
+    }
+
+    // An expected failure: journal/bug-pending-replica-blocks-election.md.
+    assertThatThrownBy(
+            cluster::waitForLeader, "a known issue; if it is fixed, remove it from the manual")
+        .isInstanceOf(AssertionError.class);
+    cluster.getNode(4).start();
+    assertThat(cluster.waitForLeader().getId()).isIn(2, 3);
+  }
+
+  private void crashLeaderBetweenTheEntriesOfAStoppedReplica() {
     cluster.addEmptyNode();
     restartFollowers();
     long index = cluster.getRaft(1).addReplica(4, "node-4");
@@ -157,8 +179,6 @@ class ReplicaTest {
     cluster.getNode(1).crash();
     cluster.runFor(10);
     cluster.getNetwork().clearFilters();
-
-    assertThat(cluster.waitForLeader().getId()).isIn(2, 3);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;
+import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.engine.batch.ChangeBatchBuilder;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.engine.store.OffHeapEngine;
@@ -48,6 +49,26 @@ class RowHistoryTest {
 
     assertThat(findOldestRevisionAfter(Duration.ofSeconds(50))).isOne();
     assertThat(findOldestRevisionAfter(Duration.ofSeconds(20))).isEqualTo(engine.getRevision());
+  }
+
+  /** A feed that is still at the first revision then gets {@code COMPACTED}. */
+  @Test
+  void holdKeepsReplacedRowsBeyondTheMemoryBound() {
+    history.renewHold(nowNanos);
+    engine.setMaxRetainedBytes(1 << 20);
+    for (int index = 1; index <= 64; index++) {
+      ChangeBatchBuilder batch =
+          new ChangeBatchBuilder(engine.getRevision(), engine.getWriterView().getHistoryHash());
+      batch
+          .beginCommit(TransactionId.NONE)
+          .putRow(new byte[1], new byte[100_000], 2, COMMIT_COUNT + index)
+          .endCommit();
+      engine.apply(batch.build());
+      engine.publish();
+    }
+
+    long oldestRevision = findOldestRevisionAfter(Duration.ofSeconds(1));
+    ExpectedFailure.assertFails("expected: 1L", () -> assertThat(oldestRevision).isOne());
   }
 
   private long findOldestRevisionAfter(Duration delay) {

@@ -243,6 +243,27 @@ class ArchiveFilesTest {
   }
 
   @Test
+  void diskThatAnotherProgramFillsIsFreedByALowerRetention() throws IOException {
+    SimulatedDisk disk = new SimulatedDisk(1);
+    disk.setCapacityBytes(1_000_000);
+    BackupSchedule schedule = new BackupSchedule(Duration.ofSeconds(1), Duration.ofSeconds(1));
+    try (ArchiveWriter writer = openWriter(disk, schedule);
+        Engine engine = OffHeapEngine.createEmpty(1, 0)) {
+      addSnapshot(disk, writer, engine);
+      for (int index = 0; index < 100; index++) {
+        appendBatch(writer);
+      }
+      disk.setCapacityBytes(1_000_000 - disk.getUsableBytes(DIRECTORY));
+      elapsedMillis += 10_000;
+      writer.expireHistory();
+
+      // A known issue: journal/bug-backup-fills-its-disk.md.
+      ExpectedFailure.assertFails(
+          "to be greater than", () -> assertThat(disk.getUsableBytes(DIRECTORY)).isPositive());
+    }
+  }
+
+  @Test
   void expiryKeepsTheSnapshotThatSubstitutesForADamagedOne() throws IOException {
     SimulatedDisk disk = createBackup();
     BackupSchedule schedule = new BackupSchedule(Duration.ofSeconds(7), Duration.ofSeconds(10));

@@ -10,6 +10,7 @@ import io.revmirror.client.StoreClient;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.admin.NodeReport;
 import io.revmirror.client.internal.admin.DefaultAdminClient;
+import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Message;
@@ -18,6 +19,7 @@ import io.revmirror.protocol.snapshot.ChunkRequest;
 import io.revmirror.protocol.snapshot.ManifestRequest;
 import io.revmirror.server.NodeConfig;
 import io.revmirror.server.StoreNode;
+import io.revmirror.server.service.StoreService;
 import io.revmirror.testkit.ApplicationThread;
 import io.revmirror.testkit.Machine;
 import io.revmirror.testkit.SimulatedProcess;
@@ -118,6 +120,46 @@ class AdminOperationsTest {
 
     stalledProcess.setPoolPaused("log-writer", false);
     waitForResult(admin.waitUntilSafeToStop(followerIds.get(2), TIMEOUT));
+  }
+
+  @Test
+  void concurrentChecksAllowNoLossOfTheMajority() {
+    List<Integer> followerIds = fleet.getFollowerIds();
+    fleet.getNodeMachine(followerIds.get(0)).killProcess();
+
+    List<CompletableFuture<?>> checks =
+        List.of(
+            admin.waitUntilSafeToStop(followerIds.get(1), TIMEOUT),
+            admin.waitUntilSafeToStop(followerIds.get(2), TIMEOUT));
+    checks.forEach(check -> waitForResult(check.handle((_, _) -> true)));
+
+    // A known issue: journal/bug-chart-stops-second-pod.md.
+    ExpectedFailure.assertFails(
+        "a check has failed",
+        () ->
+            assertThat(checks)
+                .as("a check has failed")
+                .anyMatch(CompletableFuture::isCompletedExceptionally));
+  }
+
+  /** {@code /readyz} fails with the problem of that poll. */
+  @Test
+  void someNodeIsReadyWhileAllDisksAreFull() {
+    waitForResult(admin.waitUntilReady(TIMEOUT));
+    List<StoreService> nodes = new ArrayList<>();
+    for (int nodeId = 1; nodeId <= 5; nodeId++) {
+      fleet.getNodeMachine(nodeId).getDisk().setCapacityBytes(0);
+      nodes.add(waitForResult(fleet.getNode(nodeId).getService()));
+    }
+    for (int pollCount = 0; pollCount < 3; pollCount++) {
+      nodes.forEach(StoreService::pollDisk);
+      fleet.runInterval(1);
+    }
+    nodes.forEach(node -> waitForResult(node.openLinearizableView()).close());
+
+    // A known issue: journal/bug-readiness-probe-ignores-stalled-disk.md.
+    ExpectedFailure.assertFails(
+        "a test write", () -> assertThat(nodes).map(StoreService::pollDisk).contains(""));
   }
 
   @Test

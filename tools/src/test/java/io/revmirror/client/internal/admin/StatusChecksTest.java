@@ -118,6 +118,12 @@ class StatusChecksTest {
   }
 
   private static NodeReport createReport(Member member, Topology topology, long appliedRevision) {
+    return createReport(member, topology, appliedRevision, 0);
+  }
+
+  /** {@code appliedRevision} is also the applied index. */
+  static NodeReport createReport(
+      Member member, Topology topology, long appliedRevision, long timeMillis) {
     NodeRole role = member.id() == topology.leaderId() ? NodeRole.LEADER : NodeRole.FOLLOWER;
     NodeStatus status =
         new NodeStatus(
@@ -127,7 +133,8 @@ class StatusChecksTest {
             true,
             "",
             topology,
-            new ReplicaStatus(appliedRevision, appliedRevision, 0, 0, 0, 0, 0, 0, List.of()),
+            new ReplicaStatus(
+                appliedRevision, appliedRevision, appliedRevision, 0, 0, 0, 0, 0, List.of()),
             CommitLatency.NONE,
             List.of(),
             List.of(),
@@ -141,7 +148,7 @@ class StatusChecksTest {
             0,
             List.of(),
             List.of(),
-            0,
+            timeMillis,
             "");
     return new DefaultNodeReport(member.id(), member.endpoint(), role, "", status);
   }
