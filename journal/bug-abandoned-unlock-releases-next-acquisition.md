@@ -11,7 +11,7 @@ When the node resumed, it deleted the key, and a third client acquired the lock 
 The leader remembers the last lock calls of 32,768 keys (`RecentLockCalls`), and refuses the `Unlock` with `ABORTED` if the key was requested *again* since then.
 
 The first version still failed once in each of two runs of the four combinations. The likely cause is a resumed leader that failed the call with `UNAVAILABLE`, which jetcd repeats as a new call.
-A late `Unlock` now fails with `DEADLINE_EXCEEDED` instead. All 16 trials then passed, and one of them ended that way.
+A late `Unlock` now fails with `DEADLINE_EXCEEDED` instead, and a round trip that spans a pause no longer shortens the next stall. All 16 trials then passed, and one of them ended that way.
 
 The other options were compared by case analysis.
 
@@ -30,7 +30,10 @@ A delay below about a second is not detected, and neither is one before a node o
 ## A `Lock` that was canceled during its takeover kept the key
 
 A repeated call first finds the key of an earlier one, and then puts it again. If it was canceled in between, it left the key to the earlier call, whose node might be dead. The key then acquired the lock for nobody.
-It now deletes the key at the mod revision that it found. If its put has an unknown outcome, the key can still stay until the lease ends.
+It now deletes the key at the mod revision that it found, if its node had applied that revision when the call arrived. If its put has an unknown outcome, the key can still stay until the lease ends.
+
+The first version lacked that condition, so a canceled call could delete the key of its repetition, which failed with `ABORTED`. Ten jetcd contenders with random deadlines of up to 50 to 300 ms showed it:
+3 of about 30,000 failed calls, against 0 of 30,000 before the change and 0 of 72,000 with the condition. Six clusters of three nodes shared 12 CPUs. No unit test covers the condition.
 
 The later steps of a `Lock` also used the connection's `WriteGate` from other threads than the channel's. They now run on its loop. That was found by reading, and has no test.
 

@@ -46,6 +46,7 @@ final class LockService extends LockGrpc.LockImplBase {
   private static final Status KEY_LOST =
       Status.ABORTED.withDescription("mutex: session is expired");
 
+  private final StoreService store;
   private final UnaryResponder responder;
   private final TransactionRunner transactionRunner;
   private final LeaderWrites leader;
@@ -58,6 +59,7 @@ final class LockService extends LockGrpc.LockImplBase {
       TransactionRunner transactionRunner,
       LeaderWrites leader,
       EventLoop loop) {
+    this.store = store;
     this.responder = responder;
     this.transactionRunner = transactionRunner;
     this.leader = leader;
@@ -120,6 +122,7 @@ final class LockService extends LockGrpc.LockImplBase {
     private final Context context = Context.current();
     private final Caller caller = Caller.getCurrent();
     private final Http2Call call = Http2Call.getCurrent();
+    private final long arrivalRevision = store.getFeed().getRevision();
     private final long leaseId;
     private final ByteString prefix;
     private final ByteString prefixEnd;
@@ -177,7 +180,8 @@ final class LockService extends LockGrpc.LockImplBase {
       return runTransaction(takeover.build())
           .whenComplete(
               (_, error) -> {
-                if (error != null) {
+                // A later write of the key may be that of this call's repetition.
+                if (error != null && existing.getModRevision() <= arrivalRevision) {
                   leaveQueue(createRevision, existing.getModRevision());
                 }
               })
