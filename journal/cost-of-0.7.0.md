@@ -20,7 +20,7 @@ bin/revmirror bench fleet --mirrors 8 --read-rate 1000 --rate 70000,120000 --war
 | Failed at that rate | 197,510; 228,585; 4,427 | 80,361; 149,946; 77,140 |
 
 No run had a wrong answer. Only the third pair lost under 100 s to the host, so the first two compare nothing. In that pair the burst's p99 is 26% higher and the peak 11% lower,
-while the p99 at 70,000 is far lower. One pair neither shows nor excludes a cost of that size.
+while the p99 at 70,000 is far lower. One pair neither shows nor excludes a cost of that size. [Thread times](core-loop-profile.md#the-fixes-of-070) later showed none on the core loop.
 
 The rolling upgrade from 0.6.0 (`cli/src/test/compatibility/rolling-upgrade`, with faults, on a loaded machine) passed once at that stage: 200,631 reads without a wrong one, beside wiped nodes,
 a downgrade and a reboot of all nodes. The script no longer repeats its import.
