@@ -49,9 +49,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import org.junit.jupiter.api.AfterEach;
@@ -90,6 +92,39 @@ class MutualTlsTest {
     assertThat(acceptedIdentities).containsExactly(WRITER);
     Message message = new Failure(ErrorCode.STALE, "x".repeat(3 << 20));
     assertThat(connection.call(message, TIMEOUT_NANOS).join()).isEqualTo(message);
+  }
+
+  @Test
+  void connectionWithoutUnsentBytesMovesRepeatedlyBetweenLargeFrames() throws Exception {
+    Environment environment =
+        createEnvironment(authority.issueCertificate(NODE, LOOPBACK, VALIDITY));
+    List<EventLoop> loops =
+        List.of(environment.createEventLoop("first"), environment.createEventLoop("second"));
+    AtomicInteger moveCount = new AtomicInteger();
+    ConnectionHandler movingEcho =
+        new ConnectionHandler() {
+          @Override
+          public void onMessage(Connection connection, long requestId, Message message) {
+            if (!connection.hasUnsentBytes()) {
+              connection.moveTo(loops.get(moveCount.incrementAndGet() % 2), this);
+            }
+            connection.send(requestId, message);
+          }
+        };
+    RpcConnection connection =
+        connectTo(startServer(environment, loops.getFirst(), movingEcho), issueWriter(authority))
+            .join();
+
+    SplittableRandom random = new SplittableRandom(1);
+    while (moveCount.get() < 100) {
+      List<Failure> messages =
+          random
+              .ints(4, 0, 19)
+              .mapToObj(exponent -> new Failure(ErrorCode.STALE, "x".repeat(1 << exponent)))
+              .toList();
+      var replies = messages.stream().map(sent -> connection.call(sent, TIMEOUT_NANOS)).toList();
+      assertThat(replies.stream().map(CompletableFuture::join).toList()).isEqualTo(messages);
+    }
   }
 
   @Test
@@ -250,12 +285,16 @@ class MutualTlsTest {
   /** Starts a server that moves each connection to a second loop and echoes its requests. */
   private Endpoint startServer(TlsConfig tls) {
     Environment environment = createEnvironment(tls);
-    EventLoop echoLoop = environment.createEventLoop("echo");
+    return startServer(environment, environment.createEventLoop("echo"), Connection::send);
+  }
+
+  private Endpoint startServer(
+      Environment environment, EventLoop echoLoop, ConnectionHandler echo) {
     ConnectionHandler helloHandler =
         (connection, requestId, hello) -> {
           connection.setWireVersion(((Hello) hello).findWireVersion());
           connection.send(requestId, new Welcome(new UUID(1, 2), 1, new Topology(1, 1, List.of())));
-          connection.moveTo(echoLoop, Connection::send);
+          connection.moveTo(echoLoop, echo);
         };
     return environment
         .getNetwork()

@@ -40,6 +40,11 @@ public interface Connection {
    */
   boolean isWritable();
 
+  /** Returns whether the socket has yet to accept some sent bytes. */
+  default boolean hasUnsentBytes() {
+    return false;
+  }
+
   /**
    * Keeps the kernel from accepting megabytes that it cannot send yet, where the transport allows
    * that. {@link #isWritable} then shows sooner that the link or the receiver is too slow.
@@ -59,7 +64,8 @@ public interface Connection {
 
   /**
    * Delivers all later events to {@code handler} on {@code loop}, starting with {@code onOpen}.
-   * Must be called from {@code onMessage}.
+   * Must be called from {@code onMessage}. A large write continues on the loop that started it, so
+   * a connection that may have one can move only while it {@linkplain #hasUnsentBytes has none}.
    */
   void moveTo(EventLoop loop, ConnectionHandler handler);
 

@@ -214,6 +214,11 @@ final class NettyConnection implements Connection {
   }
 
   @Override
+  public boolean hasUnsentBytes() {
+    return outbound.getUnsentBytes() > 0;
+  }
+
+  @Override
   public boolean isReceivingMessage(long maxIdleNanos) {
     return hasPartialFrame && System.nanoTime() - partialReadNanos <= maxIdleNanos;
   }
@@ -303,11 +308,12 @@ final class NettyConnection implements Connection {
 
   /** Applies what other threads have requested: queued frames, the read flag and a close. */
   private void updateChannel() {
-    if (moving) {
-      return;
-    }
+    // A move sets moving before loop, so they are read in the opposite order.
     if (!loop.isInEventLoop()) {
       loop.execute(updateTask);
+      return;
+    }
+    if (moving) {
       return;
     }
     boolean shouldClose = closing;

@@ -56,6 +56,7 @@ final class LeaderPlacement {
   private long lastIndex;
   private long idleTicks;
   private int leaderUtilizationPercent;
+  private boolean isLeaderSaturated;
 
   /** The ticks in which a voter was moderately faster than the leader, less the other ticks. */
   private int disadvantageTicks;
@@ -88,11 +89,19 @@ final class LeaderPlacement {
     return matrix.hasLink(id, peerId, timeoutNanos);
   }
 
+  /** Returns whether this node leads, and its core loop has been busy since it was saturated. */
+  boolean isLeaderSaturated() {
+    return isLeaderSaturated;
+  }
+
   void tick(long nowNanos, long totalWorkNanos) {
     tickCount++;
     matrix.countTick();
     int utilizationPercent = utilization.countTick(nowNanos, totalWorkNanos);
     recordUtilization(nodeId, utilizationPercent);
+    isLeaderSaturated =
+        raft.isLeader()
+            && utilizationPercent >= (isLeaderSaturated ? BUSY_PERCENT : SATURATED_PERCENT);
     List<PeerPing.Delay> delays = sampleDelays();
     matrix.setDelays(nodeId, delays);
     idleTicks = raft.getLastPosition().index() == lastIndex ? idleTicks + 1 : 0;

@@ -18,6 +18,7 @@ import io.revmirror.protocol.cluster.Welcome;
 import io.revmirror.protocol.delay.PingTimer;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.runtime.ConnectionHandler;
+import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.protocol.security.Identity;
 import io.revmirror.protocol.security.Role;
 import java.net.ConnectException;
@@ -58,11 +59,15 @@ final class PeerConnection implements ConnectionHandler {
     void onClosed(PeerConnection connection);
 
     void sendHeartbeat(PeerConnection connection);
+
+    /** Returns the loop that should read and write the sockets. Thread-safe. */
+    EventLoop getSocketLoop();
   }
 
   private final NodeContext context;
   private final int peerId;
   private final Listener listener;
+  private final PeerSocket socket;
   private final PingTimer pingTimer = new PingTimer();
   private @Nullable Connection connection;
   private boolean isWelcomed;
@@ -82,6 +87,7 @@ final class PeerConnection implements ConnectionHandler {
     this.peerId = peerId;
     this.listener = listener;
     this.isWelcomed = isWelcomed;
+    socket = new PeerSocket(context.coreLoop().getUnguardedLoop(), listener::getSocketLoop, this);
   }
 
   static PeerConnection dial(
@@ -91,7 +97,7 @@ final class PeerConnection implements ConnectionHandler {
         context
             .environment()
             .getNetwork()
-            .connect(endpoint, context.coreLoop().getUnguardedLoop(), handler);
+            .connect(endpoint, context.coreLoop().getUnguardedLoop(), handler.socket);
     handler.connection.setWireVersion(version);
     return handler;
   }
@@ -99,7 +105,8 @@ final class PeerConnection implements ConnectionHandler {
   /** Takes over a connection whose {@link Hello} has been accepted. */
   static void accept(NodeContext context, int peerId, Connection connection, Listener listener) {
     connection.moveTo(
-        context.coreLoop().getUnguardedLoop(), new PeerConnection(context, peerId, listener, true));
+        context.coreLoop().getUnguardedLoop(),
+        new PeerConnection(context, peerId, listener, true).socket);
   }
 
   int getPeerId() {
@@ -201,7 +208,7 @@ final class PeerConnection implements ConnectionHandler {
   }
 
   void close() {
-    requireNonNull(connection).close();
+    socket.close(requireNonNull(connection));
   }
 
   @Override
@@ -254,7 +261,7 @@ final class PeerConnection implements ConnectionHandler {
             case Failure failure -> failure.code() + ": " + failure.message();
             default -> closeCause;
           };
-      source.close();
+      close();
     }
   }
 

@@ -16,6 +16,7 @@ import io.revmirror.protocol.cluster.QuotaDetails;
 import io.revmirror.protocol.cluster.QuotaStatus;
 import io.revmirror.protocol.cluster.RaftPayload;
 import io.revmirror.protocol.runtime.Connection;
+import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.protocol.security.Identity;
 import io.revmirror.protocol.transfer.BandwidthBudget;
 import io.revmirror.protocol.transfer.QueueMonitor;
@@ -58,6 +59,11 @@ final class PeerLinks implements PeerConnection.Listener {
 
   private final MajorityClock majorityClock = new MajorityClock();
   private final CompletableFuture<Boolean> removal = new CompletableFuture<>();
+  private volatile EventLoop socketLoop;
+
+  /** Created when this node first leads with a saturated core loop. */
+  private @Nullable EventLoop offloadLoop;
+
   private boolean hasEndpointChanged;
   private Consumer<Endpoint> foreignPeerListener = _ -> {};
 
@@ -73,6 +79,7 @@ final class PeerLinks implements PeerConnection.Listener {
     this.digestMonitor = digestMonitor;
     this.quotaMonitor = quotaMonitor;
     this.drainScheduler = drainScheduler;
+    socketLoop = context.coreLoop().getUnguardedLoop();
     placement =
         new LeaderPlacement(
             context.getNodeId(),
@@ -203,6 +210,8 @@ final class PeerLinks implements PeerConnection.Listener {
           .forEach(PeerConnection::close);
     }
     placement.tick(context.getNanoTime(), context.coreLoop().getWorkNanos());
+    socketLoop =
+        placement.isLeaderSaturated() ? openOffloadLoop() : context.coreLoop().getUnguardedLoop();
     raft.upgradeCluster(this::usesCurrentVersion);
   }
 
@@ -226,6 +235,10 @@ final class PeerLinks implements PeerConnection.Listener {
 
   void close() {
     links.values().forEach(PeerLink::close);
+    socketLoop = context.coreLoop().getUnguardedLoop();
+    if (offloadLoop != null) {
+      offloadLoop.close();
+    }
   }
 
   void setForeignPeerListener(Consumer<Endpoint> listener) {
@@ -348,6 +361,18 @@ final class PeerLinks implements PeerConnection.Listener {
         && connection.getWireVersion().isAtLeast(WireVersion.V0_7_0)) {
       connection.sendMessage(new PeerRemoved());
     }
+  }
+
+  @Override
+  public EventLoop getSocketLoop() {
+    return socketLoop;
+  }
+
+  private EventLoop openOffloadLoop() {
+    if (offloadLoop == null) {
+      offloadLoop = context.environment().createEventLoop("node-" + context.getNodeId() + "-peers");
+    }
+    return offloadLoop;
   }
 
   private PeerLink getOrCreateLink(int peerId) {
