@@ -20,8 +20,6 @@ final class ChangeRing {
     boolean matches(byte[] buffer, int start, int end);
   }
 
-  private static final int SEGMENT_BYTES = 1 << 16;
-
   private static final int HASH_LINK_OFFSET = 8;
   private static final int SPACE_LINK_OFFSET = 12;
   private static final int SPACE_OFFSET = 16;
@@ -33,7 +31,12 @@ final class ChangeRing {
   private static final int MAX_FINGERPRINT_COUNT = 8;
 
   private static final int SPACE_CHAIN_COUNT = 64;
-  private static final int HASH_CHAINS_PER_SEGMENT = 32;
+  private static final int BYTES_PER_HASH_CHAIN = 2048;
+
+  private final SegmentAllocator allocator;
+
+  /** The difference between the first addresses of consecutive segments, a power of two. */
+  private final int strideBytes;
 
   private final ByteBuffer[] segments;
   private final long[] lastRevisionBySegment;
@@ -46,22 +49,28 @@ final class ChangeRing {
   private final long[] spaceChainHeads = new long[2 * SPACE_CHAIN_COUNT];
 
   // Address 0, the head of an empty chain, is always below the tail.
-  private long tailAddress = SEGMENT_BYTES;
-  private long headAddress = SEGMENT_BYTES;
+  private long tailAddress;
+  private long headAddress;
   private long lowerBoundRevision;
 
   /**
    * Creates a ring for the changes after {@code lowerBoundRevision}. Segments are allocated on use.
    */
   ChangeRing(long capacityBytes, long lowerBoundRevision) {
-    int segmentCount = Integer.highestOneBit(Math.toIntExact(capacityBytes) / SEGMENT_BYTES);
+    this.allocator = new SegmentAllocator(capacityBytes);
+    this.strideBytes = allocator.getStrideBytes();
+    int segmentCount = Integer.highestOneBit(Math.toIntExact(capacityBytes) / strideBytes);
     this.segments = new ByteBuffer[Math.max(2, segmentCount)];
     this.lastRevisionBySegment = new long[segments.length];
-    this.hashChainHeads = new long[2 * HASH_CHAINS_PER_SEGMENT * segments.length];
+    this.hashChainHeads = new long[2 * (strideBytes / BYTES_PER_HASH_CHAIN) * segments.length];
+    this.tailAddress = strideBytes;
+    this.headAddress = strideBytes;
     this.lowerBoundRevision = lowerBoundRevision;
   }
 
   private ChangeRing(ChangeRing source, long tailAddress) {
+    this.allocator = source.allocator;
+    this.strideBytes = source.strideBytes;
     this.segments = source.segments.clone();
     this.lastRevisionBySegment = new long[0];
     this.hashChainHeads = new long[0];
@@ -143,7 +152,7 @@ final class ChangeRing {
     return searchChain(head, SPACE_LINK_OFFSET, space, readRevision, filter);
   }
 
-  @SuppressWarnings("ByteBufferBackingArray") // Segments come from ByteBuffer.allocate.
+  @SuppressWarnings("ByteBufferBackingArray") // Segments are heap buffers.
   private @Nullable RecentChange searchChain(
       long head, int linkOffset, int space, long readRevision, PositionFilter filter) {
     long address = head;
@@ -182,21 +191,29 @@ final class ChangeRing {
 
   /** Reserves contiguous bytes within one segment, evicting the oldest segment if necessary. */
   private long allocateRecord(int recordBytes) {
-    int remainingBytes = SEGMENT_BYTES - getOffset(headAddress);
-    long address = recordBytes <= remainingBytes ? headAddress : headAddress + remainingBytes;
+    int headOffset = getOffset(headAddress);
+    boolean hasRoom = headOffset + recordBytes <= allocator.getSegmentBytes();
+    long address = hasRoom ? headAddress : headAddress - headOffset + strideBytes;
     if (getOffset(address) == 0) {
       int segmentIndex = getSegmentIndex(address);
       if (segments[segmentIndex] != null) {
         lowerBoundRevision = lastRevisionBySegment[segmentIndex];
-        tailAddress += SEGMENT_BYTES;
+        tailAddress += strideBytes;
       }
-      if (segments[segmentIndex] == null || sharedSegments.get(segmentIndex)) {
-        segments[segmentIndex] = ByteBuffer.allocate(SEGMENT_BYTES);
+      if (needsAllocation(segmentIndex)) {
+        segments[segmentIndex] = allocator.takeSegment();
         sharedSegments.clear(segmentIndex);
+      }
+      if (needsAllocation(getSegmentIndex(address + strideBytes))) {
+        allocator.prepareSegment();
       }
     }
     headAddress = address + recordBytes;
     return address;
+  }
+
+  private boolean needsAllocation(int segmentIndex) {
+    return segments[segmentIndex] == null || sharedSegments.get(segmentIndex);
   }
 
   /** Makes the record at {@code address} the head of a chain and returns its link. */
@@ -223,10 +240,10 @@ final class ChangeRing {
   }
 
   private int getSegmentIndex(long address) {
-    return (int) (address / SEGMENT_BYTES) & (segments.length - 1);
+    return (int) (address >>> Integer.numberOfTrailingZeros(strideBytes)) & (segments.length - 1);
   }
 
-  private static int getOffset(long address) {
-    return (int) address & (SEGMENT_BYTES - 1);
+  private int getOffset(long address) {
+    return (int) address & (strideBytes - 1);
   }
 }

@@ -20,12 +20,27 @@ class ChangeRingTest {
     ChangeRing snapshot = ring.createSnapshot(6000);
     appendRevisions(ring, 8193, 20_000, positionBytes);
 
-    List<Long> visited = new ArrayList<>();
-    var _ =
-        snapshot.findInSpace(
-            0, 6000, (buffer, start, _) -> !visited.add(ByteBuffer.wrap(buffer).getLong(start)));
+    assertThat(listRevisions(snapshot, 6000))
+        .isEqualTo(LongStream.rangeClosed(6001, 8192).boxed().toList());
+  }
 
-    assertThat(visited.reversed()).isEqualTo(LongStream.rangeClosed(6001, 8192).boxed().toList());
+  /** Records of 1,024 bytes would end at the stride, which is beyond the end of a large segment. */
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 1031})
+  void largeRingKeepsItsCapacityAndItsSnapshotsWhileItWrapsAround(int positionBytes) {
+    int capacityBytes = 32 << 20;
+    ChangeRing ring = new ChangeRing(capacityBytes, 0);
+    appendRevisions(ring, 1, 20_000, positionBytes);
+    ChangeRing snapshot = ring.createSnapshot(15_000);
+    appendRevisions(ring, 20_001, 100_000, positionBytes);
+
+    long lowerBoundRevision = ring.getLowerBoundRevision();
+    assertThat((100_000.0 - lowerBoundRevision) * (positionBytes + 24) / capacityBytes)
+        .isBetween(0.93, 1.0);
+    assertThat(listRevisions(ring, lowerBoundRevision))
+        .isEqualTo(LongStream.rangeClosed(lowerBoundRevision + 1, 100_000).boxed().toList());
+    assertThat(listRevisions(snapshot, 15_000))
+        .isEqualTo(LongStream.rangeClosed(15_001, 20_000).boxed().toList());
   }
 
   @Test
@@ -39,6 +54,16 @@ class ChangeRingTest {
     assertThat(ring.getLowerBoundRevision()).isEqualTo(10);
     assertThat(ring.findInSpace(0, 10, (_, _, _) -> true).revision()).isEqualTo(12);
     assertThat(ring.mayHaveHash(0, 12)).isFalse();
+  }
+
+  private static List<Long> listRevisions(ChangeRing ring, long readRevision) {
+    List<Long> visited = new ArrayList<>();
+    var _ =
+        ring.findInSpace(
+            0,
+            readRevision,
+            (buffer, start, _) -> !visited.add(ByteBuffer.wrap(buffer).getLong(start)));
+    return visited.reversed();
   }
 
   private static void appendRevisions(ChangeRing ring, long first, long last, int positionBytes) {
