@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 
 /**
@@ -17,6 +18,9 @@ import java.util.concurrent.ThreadPoolExecutor;
  * region was freed, and the thread cannot affect a deterministic simulation.
  */
 final class RegionPrefaulter {
+  static final int MIN_DISTANCE_BYTES = HUGE_PAGE_BYTES / 2;
+
+  private static final int INTERVAL_BYTES = HUGE_PAGE_BYTES / 2;
   private static final int MAX_QUEUED_REQUESTS = 16;
 
   /** Short, because a live thread retains the class loader of a closed library. */
@@ -32,8 +36,26 @@ final class RegionPrefaulter {
           Thread.ofPlatform().name("revmirror-prefault").daemon().factory(),
           new ThreadPoolExecutor.DiscardOldestPolicy());
 
+  /**
+   * All replicas allocate the same blocks. With equal distances, they would fault in each huge page
+   * at the same moment, and fill a machine that they share. See journal/job-stalls.md.
+   */
+  private final int distanceBytes =
+      MIN_DISTANCE_BYTES + ThreadLocalRandom.current().nextInt(HUGE_PAGE_BYTES);
+
   private long spareRegion;
   private int spareBytes;
+
+  /** Returns how far beyond the last allocation memory should be resident. */
+  int getDistanceBytes() {
+    return distanceBytes;
+  }
+
+  /** Returns whether the allocation of {@code block} should prefault the memory after it. */
+  boolean isPrefaultDue(long block, int blockBytes) {
+    long residentEnd = block + distanceBytes;
+    return residentEnd / INTERVAL_BYTES != (residentEnd + blockBytes) / INTERVAL_BYTES;
+  }
 
   /** Makes {@code sizeBytes} from {@code address} resident, asynchronously. */
   static void prefaultRange(long address, long sizeBytes) {

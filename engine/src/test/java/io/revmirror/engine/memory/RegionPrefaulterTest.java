@@ -6,6 +6,8 @@ import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -24,10 +26,31 @@ class RegionPrefaulterTest {
       reservedBytes = allocator.getReservedBytes();
       allocator.allocateBlock(blockBytes);
     }
-    long unallocatedAddress = allocator.allocateBlock(blockBytes) + blockBytes + HUGE_PAGE_BYTES;
+    long unallocatedAddress =
+        allocator.allocateBlock(blockBytes) + blockBytes + RegionPrefaulter.MIN_DISTANCE_BYTES;
 
     await().until(() -> isResident(unallocatedAddress));
     allocator.freeAllRegions();
+  }
+
+  @Test
+  void allocatorsPrefaultEachHugePageInAdvanceAndAtDifferentAllocations() {
+    int blockBytes = HUGE_PAGE_BYTES / 8;
+    long pageAddress = 4L * HUGE_PAGE_BYTES;
+    Set<Long> prefaultingBlocks = new HashSet<>();
+    for (int count = 0; count < 1000; count++) {
+      RegionPrefaulter prefaulter = new RegionPrefaulter();
+      long block = 0;
+      while (!prefaulter.isPrefaultDue(block, blockBytes)
+          || block + blockBytes + prefaulter.getDistanceBytes() < pageAddress) {
+        block += blockBytes;
+      }
+      prefaultingBlocks.add(block);
+    }
+
+    assertThat(prefaultingBlocks)
+        .hasSizeGreaterThanOrEqualTo(8)
+        .allMatch(block -> block < pageAddress - RegionPrefaulter.MIN_DISTANCE_BYTES);
   }
 
   @Test
