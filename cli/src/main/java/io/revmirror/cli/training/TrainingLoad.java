@@ -1,6 +1,7 @@
 package io.revmirror.cli.training;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.client.BulkWriter;
@@ -12,15 +13,18 @@ import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.Table;
 import io.revmirror.client.Transaction;
+import io.revmirror.engine.model.FieldType;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.security.TlsConfig;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -31,15 +35,21 @@ final class TrainingLoad implements AutoCloseable {
   private static final int HOT_ROW_COUNT = 40;
   private static final int OWNER_COUNT = 2_000;
   private static final int BULK_ROW_COUNT = 3_000;
+  private static final int DUE_ROW_COUNT = 1_500;
   private static final int COMMITS_PER_CONCURRENT_TRANSACTION = 150;
   private static final int MAX_COMMITS_PER_STEP = 5_000;
   private static final long MAX_STEP_NANOS = SECONDS.toNanos(4);
+  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
   private static final List<Integer> CONCURRENCY_STEPS = List.of(4, 32, 400);
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final String LONG_OWNER = "owner-" + "x".repeat(300);
   private static final String INDEX_NAME = "rows_by_owner";
   private static final Table<byte[]> ROWS = Table.ofBytes("rows/");
   private static final Index<byte[]> BY_OWNER = ROWS.getIndex(INDEX_NAME);
+  private static final String DUE_KEY_PREFIX = "due-";
+  private static final IndexSpec BY_EXPIRY =
+      IndexSpec.of("rows_by_expiry", "rows/", IndexField.ofJson("/expiresAt", FieldType.INSTANT))
+          .asExpiring();
 
   private final List<Endpoint> endpoints;
   private final TlsConfig tlsConfig;
@@ -68,6 +78,7 @@ final class TrainingLoad implements AutoCloseable {
   void runTransactions() throws InterruptedException {
     for (int concurrency : CONCURRENCY_STEPS) {
       Thread bulkJob = Thread.startVirtualThread(this::runBulkJob);
+      Thread storeJobs = Thread.startVirtualThread(this::runStoreJobs);
       Semaphore permits = new Semaphore(concurrency);
       int commitCount =
           Math.min(MAX_COMMITS_PER_STEP, concurrency * COMMITS_PER_CONCURRENT_TRANSACTION);
@@ -84,6 +95,7 @@ final class TrainingLoad implements AutoCloseable {
       }
       permits.acquire(concurrency);
       bulkJob.join();
+      storeJobs.join();
     }
   }
 
@@ -128,6 +140,30 @@ final class TrainingLoad implements AutoCloseable {
       }
     } catch (RevmirrorException e) {
       System.err.println("Skipping a bulk job of this term: " + e.getMessage());
+    }
+  }
+
+  /**
+   * Lets the store build an index, delete the rows that it shows to be due, and drop it. Each of
+   * these takes the commit path through branches of its own.
+   */
+  private void runStoreJobs() {
+    try {
+      try (BulkWriter bulkWriter = writer.openBulkWriter()) {
+        for (int index = 0; index < DUE_ROW_COUNT; index++) {
+          bulkWriter.put(ROWS, DUE_KEY_PREFIX + sampleKey(), createDueValue());
+        }
+      }
+      writer.createIndex(BY_EXPIRY);
+      writer.waitForIndex(BY_EXPIRY.name(), TIMEOUT);
+      long startNanos = System.nanoTime();
+      while (writer.read(view -> view.count(ROWS.selectPrefix(DUE_KEY_PREFIX))).value() > 0
+          && System.nanoTime() - startNanos < MAX_STEP_NANOS) {
+        LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+      }
+      writer.dropIndex(BY_EXPIRY.name());
+    } catch (RevmirrorException e) {
+      System.err.println("Skipping an index build of this term: " + e.getMessage());
     }
   }
 
@@ -193,6 +229,11 @@ final class TrainingLoad implements AutoCloseable {
 
   private static String sampleOwner() {
     return "owner-" + ThreadLocalRandom.current().nextInt(OWNER_COUNT);
+  }
+
+  private static byte[] createDueValue() {
+    return ("{\"expiresAt\":\"" + Instant.now() + "\",\"owner\":\"" + sampleOwner() + "\"}")
+        .getBytes(UTF_8);
   }
 
   private static byte[] createValue(String owner) {
