@@ -21,11 +21,16 @@ import java.util.function.IntConsumer;
  * <p>The JVM discards optimized code at the first branch that it has not seen taken, and all
  * replicas see a new table at the same moment. The hash function alone has a branch for each class
  * of lengths, and takes half a second to compile. So keys and values have every such length, and
- * the rows are enough to split and merge branches and hash segments. See journal/first-bulk-job.md.
+ * the rows are enough to split and merge branches and hash segments, and to pack pages of row ids.
+ * See journal/first-bulk-job.md.
  */
 public final class SyntheticJob {
   private static final String KEY_PREFIX = "job/";
-  private static final int ROW_COUNT = 5000;
+  private static final int ROW_COUNT = 9000;
+
+  /** Coprime to the row count. Scattered deletions leave rows in the pages that they pack. */
+  private static final int DELETION_STRIDE = 7;
+
   private static final int ROWS_PER_BATCH = 200;
   private static final int[] INDEX_KEY_LENGTHS = {0, 3, 4, 10, 20, 40};
   private static final int[] VALUE_LENGTHS = {0, 2, 6, 12, 24, 48, 80, 120, 140, 200, 300};
@@ -53,7 +58,7 @@ public final class SyntheticJob {
     job.endBatch();
     job.changeRows(ROW_COUNT, job::insertRow);
     job.changeRows(ROW_COUNT / 5, job::rewriteRow);
-    job.changeRows(ROW_COUNT, job::deleteRow);
+    job.changeRows(ROW_COUNT, index -> job.deleteRow(index * DELETION_STRIDE % ROW_COUNT));
     job.builder.dropIndex(indexId);
     job.endBatch();
     return job.batches;

@@ -18,7 +18,7 @@ class SyntheticJobTest {
         maxRowCount = Math.max(maxRowCount, engine.getWriterView().countRows(KeyRange.ALL));
       }
 
-      assertThat(maxRowCount).isEqualTo(5000);
+      assertThat(maxRowCount).isEqualTo(9000);
       assertThat(engine.getWriterView().getDigest()).isEqualTo(initialDigest);
     }
   }
