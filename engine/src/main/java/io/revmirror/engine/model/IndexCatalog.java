@@ -3,7 +3,6 @@ package io.revmirror.engine.model;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -81,9 +80,16 @@ public record IndexCatalog(
     if (IndexTrees.isNullTreeId(definition.id())) {
       return this; // The definition of its index implies a null tree.
     }
-    List<IndexDefinition> updated = new ArrayList<>(withoutIndex(definition.id()).definitions);
-    updated.add(definition);
-    updated.sort(Comparator.comparingInt(IndexDefinition::id));
+    List<IndexDefinition> updated = new ArrayList<>(definitions);
+    int index = 0;
+    while (index < updated.size() && updated.get(index).id() < definition.id()) {
+      index++;
+    }
+    if (index < updated.size() && updated.get(index).id() == definition.id()) {
+      updated.set(index, definition);
+    } else {
+      updated.add(index, definition);
+    }
     return new IndexCatalog(updated, Math.max(nextIndexId, definition.id() + 1), prefixes);
   }
 

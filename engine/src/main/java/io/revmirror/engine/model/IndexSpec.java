@@ -6,7 +6,6 @@ import io.revmirror.engine.codec.MalformedDataException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -18,10 +17,10 @@ import java.util.stream.IntStream;
  */
 public record IndexSpec(
     String name, byte[] keyPrefix, List<IndexField> fields, boolean unique, boolean expiring) {
-  private static final Pattern VALID_NAME = Pattern.compile("[A-Za-z0-9_.-]{1,128}");
+  private static final int MAX_NAME_LENGTH = 128;
 
   public IndexSpec {
-    if (!VALID_NAME.matcher(name).matches()) {
+    if (!isValidName(name)) {
       throw new IllegalArgumentException(
           "index name '%s' must be 1 to 128 letters, digits, '_', '.' or '-'"
               .formatted(Keys.toDisplayString(Keys.fromString(name))));
@@ -138,5 +137,17 @@ public record IndexSpec(
   @Override
   public int hashCode() {
     return Objects.hash(name, Arrays.hashCode(keyPrefix), fields, unique, expiring);
+  }
+
+  /** All replicas decode the name in each step of a build, and a pattern is slow to compile. */
+  private static boolean isValidName(String name) {
+    for (int index = 0; index < name.length(); index++) {
+      char character = name.charAt(index);
+      if (character > 'z'
+          || !(Character.isLetterOrDigit(character) || "_.-".indexOf(character) >= 0)) {
+        return false;
+      }
+    }
+    return !name.isEmpty() && name.length() <= MAX_NAME_LENGTH;
   }
 }

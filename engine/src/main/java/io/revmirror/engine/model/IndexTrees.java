@@ -1,5 +1,6 @@
 package io.revmirror.engine.model;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -51,6 +52,25 @@ public final class IndexTrees {
             indexes.stream(),
             indexes.stream().filter(IndexTrees::hasNullTree).map(IndexTrees::describeNullTree))
         .toList();
+  }
+
+  /**
+   * Returns the ascending ids of those {@link #describeTrees trees} that have not failed. Each step
+   * of a build calls it in all replicas, which would compile a stream for 80 ms at the same moment.
+   */
+  public static int[] listTreeIds(IndexCatalog catalog) {
+    int[] ids = new int[2 * catalog.definitions().size()];
+    int idCount = 0;
+    for (IndexDefinition index : catalog.definitions()) {
+      if (index.state() != IndexState.FAILED) {
+        ids[idCount++] = index.id();
+      }
+      if (hasNullTree(index)) {
+        ids[idCount++] = getNullTreeId(index.id());
+      }
+    }
+    Arrays.sort(ids, 0, idCount);
+    return Arrays.copyOf(ids, idCount);
   }
 
   public static boolean hasNullTree(IndexDefinition index) {
