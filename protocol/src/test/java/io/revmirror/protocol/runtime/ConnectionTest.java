@@ -19,6 +19,7 @@ import io.revmirror.protocol.cluster.RaftPayload;
 import io.revmirror.protocol.wire.FrameCodec;
 import io.revmirror.protocol.wire.FrameTooLargeException;
 import java.io.DataOutputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -82,13 +83,20 @@ class ConnectionTest {
             .write(writer.writeInt(payload.length).toByteArray());
         server.takeFrame();
       }
-      Connection connection = environment.getNetwork().connect(endpoint, clientLoop, client);
-      connection.send(1, new Success());
-      connection.send(2, new RaftPayload(payload));
-      connection.send(3, new Success());
+      ByteWriter frames = new ByteWriter();
+      FrameCodec.writeFrame(frames, 1, new Success(), WireVersion.CURRENT);
+      FrameCodec.writeFrame(frames, 2, new RaftPayload(payload), WireVersion.CURRENT);
+      FrameCodec.writeFrame(frames, 3, new Success(), WireVersion.CURRENT);
+      byte[] bytes = frames.toByteArray();
+      stalledSenders.add(new Socket(endpoint.host(), endpoint.port()));
+      OutputStream output = stalledSenders.getLast().getOutputStream();
+      // One read delivers frame 1 and finds the budget of frame 2 exhausted, before any is freed.
+      int headBytes = 100;
+      output.write(bytes, 0, headBytes);
       assertThat(server.takeFrame().requestId()).isEqualTo(1);
 
       stalledSenders.getFirst().close();
+      output.write(bytes, headBytes, bytes.length - headBytes);
 
       assertThat(server.takeFrame().requestId()).isEqualTo(2);
       assertThat(server.takeFrame().requestId()).isEqualTo(3);
