@@ -17,7 +17,8 @@ The local benchmarks have no TLS, and `LeaderCostTable` had only two followers. 
 `LeaderPlacement` already measures the share of time in tasks, which omits socket calls and so does not react to the move. The sockets move at 50%, and return below 33% or when the term ends.
 Each moves at its next message. `PeerSocket` queues the events for the core loop in order, and drops those that follow a local close.
 
-Netty suspends the encryption of a large write, and resumes it on the loop that started it. So a connection moves only while it has no unsent bytes.
+Netty suspends the encryption of a large write, and resumes it from the listener of a promise, which we expect to run on the loop that created it. So a connection moves only while it has no unsent bytes.
+That is a precaution: the TLS test also passes without it, since its loopback socket accepts each write at once.
 `NettyConnection` also read `moving` before `loop`, which was safe only for a single move.
 
 ## Result
@@ -43,7 +44,7 @@ Netty suspends the encryption of a large write, and resumes it on the loop that 
 | p99 there, ms | 1,078, failures | 510, failures |
 | Median wait for the core loop there, ms | 0.8, 1.4 | 0.6, 0.7 |
 
-The old version was still draining its warm-up's backlog at 70,000. **The capacity of 120,000 is not shown.** At that rate, runnable threads waited for 9 to 12 processors,
+The old version was still draining its warm-up's backlog at 70,000. **The capacity of 120,000 is not shown.** At that rate, runnable threads waited for 10 to 13 processors,
 so these runs measure the 24 vCPUs more than the leader. Neither 32 vCPUs nor separate machines were timed.
 
 ## What it costs
@@ -54,3 +55,4 @@ While the sockets are moved, a commit has two more hand-offs on the leader, and 
 
 `PeerSocketTest` moves a socket 40 times among large messages, `MutualTlsTest` 100 times with TLS, and `SaturatedLeaderTest` replicates through the moved sockets.
 Sixty simulation seeds passed with a leader that was forced to move its sockets every seven ticks.
+`LeaderCostTable` with five nodes and TLS ended without a failure or a warning while its leader was forced to move them every two ticks.
