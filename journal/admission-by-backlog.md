@@ -1,10 +1,94 @@
 # Admission by backlog
 
+## Problem
+
+At 20 million rows and 25,000 transactions a second, 0.6.0 once had a p99 of 1,465 ms against a bound of 64. Nearly all of it was the wait for the client's window, while the leader had three idle cores.
+The suspect was [the leader's total](burst-admission.md) of 1,024, which gives each of 60 busy clients 16 slots.
+
 ## Questions for separate machines
 
-On loopback a commit takes 2 ms, so a healthy mirror never has the 8 transactions in flight that make it share the leader's total. Only a fleet with real round trips shows:
+On loopback a commit takes 2 ms, so a healthy mirror never has the 8 transactions in flight that make it share the total. Only a fleet with real round trips shows:
 
-1. Is the constant total of 1,024 the cause of the tail at 25,000 and 50,000 transactions a second, and which allocation removes it without hurting an overload?
-2. At 20 million rows, has the tail fallen against 0.6.0, and do mirrors keep reading in an overload?
+1. Is that total the cause, and which allocation removes the wait without hurting an overload?
+2. The first runs raised this one: the leader stops at 41,000 to 65,000 requests a second beside idle cores, and most of the latency is its network. Do fewer packets raise that limit?
+3. At 20 million rows, has the tail fallen against 0.6.0, and do mirrors keep reading in an overload? [Time at full size](time-at-full-size.md#the-speed-work-of-070) has the answer.
 
-Both need the 21 machines of [the main job](time-at-full-size.md#method), since the number of clients and their processors are the subject.
+All need the 21 machines of [the main job](time-at-full-size.md#method), since the number of clients and their processors are the subject. The runs below had 1 million rows, and none had a wrong answer.
+
+## Designs
+
+[`window-variants.patch`](patches/window-variants.patch), on 43dd4be0, switches all processes by the wall clock. [`compare-variants`](drivers/compare-variants) groups the seconds, without the first two and the last of each slot.
+
+| Letter | A busy client's window |
+|---|---|
+| a | As in 0.6.0: 1,024 over the busy clients. `a1` also turns the client's latency rule off. |
+| k | Four times that |
+| u | Always 512, so only the client's latency rule limits it |
+| r | A bound on the requests inside the store: `a`, times the client's latency over the median time of a request in the leader (Little's law) |
+| **b** | 1,024 over the clients with a *backlog*: a transaction that has waited for 50 ms |
+| c | `b`, times the client's latency over the fleet's median |
+
+### Slow mirrors: the cause is confirmed
+
+25,000 a second, while [`occupy-processors 55`](drivers/occupy-processors) took 55% of three of the 15 mirror machines. Three slots of 15 s for each design. Times are in ms.
+
+| | a | a1 | r | u | b |
+|---|---|---|---|---|---|
+| Mean wait for the window | 158 | 166 | 24 | 6.0 | **0.6** |
+| Clients with a backlog | 13 | 17 | 6 | 1 | 0 |
+| Mean wait for a retry lock | 80 | 41 | 43 | 49 | 84 |
+| Commits a second, of 27,500 offered with the direct writes | 25,600 | 25,400 | 26,600 | 26,900 | 26,900 |
+
+The twelve slow mirrors had the backlog. `a1` shows that the 16 slots held them back. We had guessed at the latency rule, whose floor is then 2.
+
+**This run does not compare p99s.** After 90 s the leader's host began to withhold 1 to 2.4 cores. The hot keys saturated, and stayed so under every design, with over 1% of the transactions failing.
+Without the window's wait, the tail of a fleet with many slow mirrors is the retry locks'.
+
+Transactions that wait for a retry lock do hold slots, but at most 7: those that were sent before their client was busy get no notice. That is almost half of 16, and does not matter with a larger window.
+
+### Overload: the total must stay
+
+50,000 a second, above that leader's limit, with four mirrors 30 ms away. Two slots of 10 s for each design, in the order a, b, u, c, k, r.
+
+| | a | b | u | c | k | r |
+|---|---|---|---|---|---|---|
+| Commits a second | 49,500 | 50,500 | 42,900 | 45,400 | 43,900 | 47,700 |
+| Conflicts a second | 15,300 | 15,700 | 23,600 | 16,700 | 21,400 | 17,800 |
+| An attempt's median, ms | 20 | 23 | 67 | 23 | 52 | 23 |
+
+More in flight only ages the reads, and the leader spends its time on conflicts. `c` and `r` each followed a large window, and paid for its lock queues; the second slot of `c` reached 49,000.
+In a second overload, on a slower leader, `a` and `b` committed 30,100 and 28,000, and then 36,100 and 32,800, in four slots of 15 s each. All 61 clients had a backlog, so the two computed the same windows. We have no explanation but noise for that difference.
+
+### Cases that tell the designs apart no more than noise
+
+- **Quiet hosts at 25,000:** the wait for the window was 0.2 ms with `a`. By a wrong option, that whole run had only `a`; its six groups of slots had a median second of 49 to 85 ms. That is the noise.
+- **Four mirrors 30 ms away at 25,000:** the wait was 0.1 to 0.2 ms under all six designs, since those mirrors' many requests earned them a proportional share. The median second had 156 to 209 ms, against a bound of 72.
+  That tail is their retries: [a slow client gets no retry lock](slow-lease-holders.md), to protect the others. 327 of their transactions ended with `CONFLICT`.
+- **The burst,** with 30 mirrors on 24 of 32 cores, and eight bursts after a first one: the worst second had 143 and 158 ms with `a`, 163 and 199 with `b`, 233 and 204 with `u`, and 179 and 177 with a floor of a half.
+HOT
+
+## Decision
+
+`b`. It measures no delay and has no controller: in an overload it is the rule of 0.6.0, and below that no client is held to a share that the others do not use. It costs one byte in a request.
+`r` is the design that we had planned. It needs an estimate in the leader, cannot see a queue before the leader's socket, and removed less of the wait.
+
+With `b` alone, a fleet that is 100 ms away has a backlog after any stall, and then stays at 10,000 a second. So a client also multiplies its share by its *fastest* commit over 10 ms. Unlike `c`, that factor cannot rise with a queue.
+It was not run on separate machines. In `WindowLimitTest`, a share of 16 at 100 ms carries about 1,500 calls a second instead of 160.
+
+`GoodputTest.slowClientKeepsUpBesideManyBusyOnes` has the slow client in the simulator. Its worst latency was 5.6 s before the change.
+
+## Fewer packets: no gain
+
+[`attempt-spacing.patch`](patches/attempt-spacing.patch), on 721ec2db, sends a busy client's first attempts at intervals of a part of its latency. Other machines, and four slots of 6 s for each.
+
+| Interval | 0.4 ms, as before | An eighth | A quarter | A half |
+|---|---|---|---|---|
+| 25,000 offered: the median second's p99; an attempt's median, ms | 42; 8.5 | 61; 9.4 | 51; 8.9 | 63; 10.0 |
+| 70,000 offered: commits a second | 67,500 | 67,800 | 69,000 | 67,200 |
+
+It is not adopted. At 70,000 the leader's core loop ran for 82% of the time, a fifth of that in the kernel, and each of its four client loops for 37%. No method had 5% of the core loop.
+
+## What remains
+
+- At the peak, about a quarter of the requests are conflicts, and the leader's core loop is the limit.
+- Right after the overload at 70,000 had ended, the slow-leader rule moved the leadership. Presumably it judged the leader, which was no longer busy, by the delays of the overload.
