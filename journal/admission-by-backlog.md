@@ -91,4 +91,3 @@ It is not adopted. At 70,000 the leader's core loop ran for 82% of the time, a f
 ## What remains
 
 - At the peak, about a quarter of the requests are conflicts, and the leader's core loop is the limit.
-- Right after the overload at 70,000 had ended, the slow-leader rule moved the leadership. Presumably it judged the leader, which was no longer busy, by the delays of the overload.
