@@ -90,6 +90,10 @@ the performance targets, which are [under Measurements](#measurements).
 - [jit-warm-up](jit-warm-up.md): Repeated inlining and compile thresholds make warm-up slow; only the application can set the options that help.
 - [transport](transport.md): Put threads, time and message-level connections behind `Environment`, with Netty in production.
 - [stream-compression](stream-compression.md): Compress each batch once for a client loop, and only if its copies are large in total.
+- [core-loop-profile](core-loop-profile.md): Where the leader's core loop spends its time, and what stands in the way.
+- [unpublished-batches](unpublished-batches.md): Writes are prepared on the committed batches that the engine has not published.
+- [lock-queue-cost](lock-queue-cost.md): The end of a retry lock does not pass over its queue.
+- [peer-socket-loop](peer-socket-loop.md): A saturated leader moves its peer sockets to a loop of their own.
 
 ## Overload and bulk jobs
 
@@ -103,6 +107,8 @@ the performance targets, which are [under Measurements](#measurements).
 - [overload](overload.md): Granted retries overtake the queue, and a lasting backlog is refused. Flow control replaced the mechanism.
 - [bulk-pacing](bulk-pacing.md): Bulk jobs follow the mirrors' lag, within one window of bytes. Flow control replaced the mechanism.
 - [bulk-throughput](bulk-throughput.md): Extract index keys off the core loop and keep more commits in flight; rarer checkpoints gain nothing.
+- [admission-by-backlog](admission-by-backlog.md): Only the clients with a backlog divide the leader's total. Six designs on separate machines, and fewer packets, which gained nothing.
+- [job-stalls](job-stalls.md): What delays transactions during an import, a build or an expiry wave. Step sizes and the pacer's rule do not.
 
 ## Mirrors and reads
 
@@ -123,6 +129,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [fleet-reads](fleet-reads.md): Copy only the value and descend once for short lookups; memory latency allows little more.
 - [read-path](read-path.md): Overlap the cache misses of several keys with `getAll` and `prefetch`, and allocate less.
 - [record-decoder](record-decoder.md): Decode common records with our own decoder, which leaves everything doubtful to Jackson.
+- [lagging-mirrors](lagging-mirrors.md): A mirror that is behind gets merged frames and unpaced recent history.
 
 ## Client library
 
@@ -140,6 +147,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [typed-round-trip](typed-round-trip.md): Accept a closed set of classes, and compare each put with its decoded row, field by field.
 - [typed-put](typed-put.md): A put merges only into a row that the transaction has read or guarded, and refuses to guess an object's identity.
 - [implied-members](implied-members.md): Always store the members that the mapper omits, and mark them so that set updates match with or without them.
+- [typed-put-cost](typed-put-cost.md): The read-back of a put shows whether a member was omitted, so there is no second encoding.
 
 ## Interfaces and operations
 
@@ -190,6 +198,7 @@ the performance targets, which are [under Measurements](#measurements).
 
 ## Bugs
 
+- [bug-abandoned-unlock-releases-next-acquisition](bug-abandoned-unlock-releases-next-acquisition.md): An abandoned etcd `Unlock` released the next acquisition of its lock.
 - [bug-aborted-scan-conflicts-beyond-limit](bug-aborted-scan-conflicts-beyond-limit.md): A limited scan that ended with an exception conflicted with rows beyond its limit.
 - [bug-aborted-scan-leaks-view](bug-aborted-scan-leaks-view.md): A `StoreClient` scan that ended with an exception leaked its view, until the node refused every read of that client.
 - [bug-absent-delete-refused-at-disk-quota](bug-absent-delete-refused-at-disk-quota.md): At the disk quota without headroom, a delete that found no row was refused
@@ -333,12 +342,14 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-leader-with-hanging-read](bug-leader-with-hanging-read.md): A leader whose disk hung kept leading while a follower needed entries from that disk, and all commits stopped.
 - [bug-leaderless-learners-and-starts](bug-leaderless-learners-and-starts.md): A majority of intact voters elected no leader, beside two learners or after 64 starts.
 - [bug-learner-reports-ready](bug-learner-reports-ready.md): A learner's `/readyz` was 200, and a removed follower claimed that the cluster had no leader.
+- [bug-lenient-dates-and-open-types](bug-lenient-dates-and-open-types.md): Typed tables read February 31, and guessed at open types.
 - [bug-list-indexes-not-validated](bug-list-indexes-not-validated.md): A transaction that listed the indexes, or caught a query's failure, committed although the indexes had changed.
 - [bug-listed-indexes-share-arrays](bug-listed-indexes-share-arrays.md): `listIndexes()` on a mirror returned the arrays of the mirror's own catalog.
 - [bug-listener-outlives-mirror](bug-listener-outlives-mirror.md): A listener received its backlog after `Mirror.close()`.
 - [bug-lock-waiters-block-unlock](bug-lock-waiters-block-unlock.md): A lock was never released once 1,023 calls of its holder's connection waited for it.
 - [bug-log-indexes-of-lost-history](bug-log-indexes-of-lost-history.md): Log indexes of a lost history hid later compactions and revocations.
 - [bug-many-unknown-outcomes-expire](bug-many-unknown-outcomes-expire.md): A client's oldest unknown outcomes expired early once it had more than 262,144.
+- [bug-markers-outlive-edits](bug-markers-outlive-edits.md): A set update missed an unmarked element, and a marker outlived its meaning.
 - [bug-merge-alters-ignored-data](bug-merge-alters-ignored-data.md): A merge moved skipped array elements to the end, and gave a replacement object the read-only member of its predecessor.
 - [bug-missing-checkpoint-cause](bug-missing-checkpoint-cause.md): `backup` and `compact` did not name a node's full disk as the cause of their failure.
 - [bug-monitoring-after-recover](bug-monitoring-after-recover.md): `recover` stopped a node with invalid TLS files, and emptied the status page.
@@ -368,7 +379,9 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-range-read-starves](bug-range-read-starves.md): A transaction that read a range or an index entry never committed while one row in it was hot.
 - [bug-read-burst-not-retryable](bug-read-burst-not-retryable.md): A burst of reads on a `StoreClient` failed with the non-retryable `LIMIT_EXCEEDED`.
 - [bug-read-error-stops-start](bug-read-error-stops-start.md): Open: a read error in a checkpoint, log segment or state file stops every start of the node.
+- [bug-read-goes-back-after-missing-keyspace](bug-read-goes-back-after-missing-keyspace.md): A read went back after a mirror's `KEYSPACE_NOT_FOUND`.
 - [bug-read-goes-back-after-rejection](bug-read-goes-back-after-rejection.md): A read went back after a rejection.
+- [bug-read-inside-renumbering](bug-read-inside-renumbering.md): A read between two batches of a renumbering returned revisions in the wrong order.
 - [bug-readiness-probe-ignores-stalled-disk](bug-readiness-probe-ignores-stalled-disk.md): `/readyz` was 200 beside a stalled disk, so the disruption budget allowed an eviction that ended all commits.
 - [bug-recover-ignores-replica](bug-recover-ignores-replica.md): `recover` ignored a replica that had every commit.
 - [bug-recover-refuses-lagging-node](bug-recover-refuses-lagging-node.md): `recover` called a lagging disk another copy of the cluster.
