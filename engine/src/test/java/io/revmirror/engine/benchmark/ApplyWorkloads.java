@@ -38,6 +38,10 @@ final class ApplyWorkloads {
 
   private static final int BACKFILLED_INDEX_ID = 2;
   private static final boolean HAS_JSON_VALUES = Boolean.getBoolean("json");
+
+  /** If positive, neighboring keys differ either near their start or near their end. */
+  private static final int KEYS_PER_DIRECTORY = Integer.getInteger("keysPerDirectory", 0);
+
   private static final int ABSENT = -1;
   private static final int VALUE_BYTES = 126;
   private static final int WIDE_VALUE_BYTES = 2000;
@@ -187,7 +191,12 @@ final class ApplyWorkloads {
   }
 
   private static byte[] encodeKey(int keyNumber) {
-    return Keys.fromString("devices/" + HexFormat.of().toHexDigits(keyNumber * 0x1F3D5B79A1L));
+    String directory =
+        KEYS_PER_DIRECTORY == 0
+            ? ""
+            : HexFormat.of().toHexDigits(keyNumber / KEYS_PER_DIRECTORY * 61) + "/sensors/";
+    return Keys.fromString(
+        "devices/" + directory + HexFormat.of().toHexDigits(keyNumber * 0x1F3D5B79A1L));
   }
 
   private static byte[] encodeOwner(int owner) {
