@@ -52,6 +52,14 @@ Cells are those of the worst mirror, in each run. The first two runs of the last
 
 After a pause, some connections carried 1 MB/s for up to 0.6 s in all versions. That is four packets for each round trip, so it is presumably BBR's probe of the round trip. It dominates the rows with pauses.
 
+Other inputs, one run each. No run had a wrong answer.
+
+| Input | Version | Highest staleness, ms | Seconds of refused reads | Moves | The other mirrors' p99, ms |
+|---|---|---|---|---|---|
+| `--rate 6000`, `DELAY_MS=2`, `link:6:24mbit` | Before | 4,021 | 3.6 | 7 | 5.9 |
+| | All changes | 1,815 | 0 | 17 | 5.9 |
+| `link:6:140mbit` as above, with `--seconds 14` and remote mirrors of 0.6.0 | All changes | 650 | 0 | 0 | 123, with a backlog from the warm-up |
+
 ## Simulation
 
 `SIMULATION_MAIN_CLASS=LaggingMirrorTable bin/simulate CASE...`, with a heap of 12 GB: eight mirrors on two followers, and a stream of 20 MB/s. It has no kernel buffer, so it cannot show change 2.
@@ -76,5 +84,7 @@ With `NONE,28,30,0,0` the links are close to the compressed stream, and all thre
 ## What remains
 
 A mirror that gets less of a processor than the write rate times its cost of a commit [falls behind without bound](bug-busy-threads-starve-mirror.md). With an eighteenth of a core, one was 8.6 s behind after 8 s at 50,000 commits a second, and current 2.2 s later.
+
+Merging starts only once the connection's queue holds 1 MiB. On a share of 0.75 MB/s that is a lag of 1.4 s, which presumably caused the 17 moves above. A lower watermark for streams was not tried.
 
 To tell the causes apart on separate machines, run `ss -tin` on the followers. Lagging mirrors that share a follower, with unsent bytes and a full congestion window, show the link. Those that share a machine, and are `rwnd_limited`, show its processors.
