@@ -15,18 +15,29 @@ import org.jspecify.annotations.Nullable;
  * Pushes batches to a mirror, after checking that each continues the mirror's history.
  *
  * <p>A mirror that keeps up gets each batch in a frame that it shares with other mirrors. One that
- * is behind gets many batches in a frame of its own, which takes a fraction of the bytes. See
- * journal/lagging-mirrors.md.
+ * its socket holds back gets many batches in a frame of its own, which takes a fraction of the
+ * bytes. See journal/lagging-mirrors.md.
  */
 final class ConnectionSubscriber implements BatchSubscriber {
   /** A batch of this size compresses well by itself, and that work is done once for a loop. */
   private static final int MIN_UNMERGED_BATCH_BYTES = 64 << 10;
+
+  /**
+   * Compressed to a quarter, this many frames make a connection that has just drained full again.
+   */
+  private static final int MERGES_PER_FULL_CONNECTION = 8;
 
   private final Connection connection;
   private final @Nullable FrameCompressor compressor;
   private final BooleanSupplier isAuthorized;
   private final HistoryCheck historyCheck;
   private boolean hasFailed;
+
+  /**
+   * Only a full connection renews it. If the loop itself holds its subscribers back, a compression
+   * for each of them would keep it saturated.
+   */
+  private int remainingMergeCount;
 
   /** Holds the batches that are being delivered, and is sent once the last has been checked. */
   private @Nullable CompressedBatchFrame preparedFrame;
@@ -88,6 +99,9 @@ final class ConnectionSubscriber implements BatchSubscriber {
   @Override
   public void endDelivery(boolean needsRevision) {
     flushBatches();
+    if (!connection.isWritable()) {
+      remainingMergeCount = MERGES_PER_FULL_CONNECTION;
+    }
   }
 
   @Override
@@ -98,7 +112,8 @@ final class ConnectionSubscriber implements BatchSubscriber {
   }
 
   private void flushBatches() {
-    if (shouldMergeBatches()) {
+    if (remainingMergeCount > 0 && isBacklog()) {
+      remainingMergeCount--;
       connection.send(
           Connection.PUSH_REQUEST_ID,
           CompressedBatchFrame.compressBatches(List.copyOf(unsentBatches)));
@@ -111,7 +126,7 @@ final class ConnectionSubscriber implements BatchSubscriber {
   }
 
   /** Only a subscriber that is behind fills a task with small batches. */
-  private boolean shouldMergeBatches() {
+  private boolean isBacklog() {
     int totalBytes = 0;
     for (ChangeBatch batch : unsentBatches) {
       if (batch.getBytes().length >= MIN_UNMERGED_BATCH_BYTES) {

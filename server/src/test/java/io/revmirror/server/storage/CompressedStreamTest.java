@@ -96,6 +96,34 @@ class CompressedStreamTest extends StorageTestBase {
   }
 
   @Test
+  void mergesNothingForAConnectionThatHasNotBeenFull() throws IOException {
+    TestConnection connection =
+        subscribeCompressed(startNode(MEMORY_CONFIG, 400), history.getHistoryHash(2));
+
+    scheduler.runForMillis(50);
+
+    assertThat(connection.getSentBatches()).isEqualTo(history.getBatches(2, 400));
+  }
+
+  @Test
+  void stopsMergingOnceTheConnectionStaysWritable() throws IOException {
+    TestNode node = startNode(MEMORY_CONFIG, 2);
+    TestConnection connection = node.createConnection();
+    Subscription subscription = subscribeCompressed(node, connection, 2, history.getHistoryHash(2));
+    connection.setMaxSentCount(1);
+    node.commitThrough(1500);
+
+    connection.setMaxSentCount(Integer.MAX_VALUE);
+    subscription.resume();
+    scheduler.runForMillis(50);
+
+    assertThat(getReceivedBatches(connection)).isEqualTo(history.getBatches(2, 1500));
+    assertThat(connection.getSentMessages())
+        .filteredOn(CompressedBatchFrame.class::isInstance)
+        .hasSize(8);
+  }
+
+  @Test
   void sendsNoBatchFromMemoryToASubscriberWithADifferentHistory() throws IOException {
     TestConnection connection = subscribeCompressed(startNode(MEMORY_CONFIG, 200), 12345);
 
