@@ -67,6 +67,8 @@ The same driver with `--mirrors 6 --warm-up-seconds 30 --cases load`, on 12 CPUs
 
 The last column subtracts 35 ms for the transactions. It is rough, because the profile covers 8 of the job's 10 s, while the pacer changes the rate.
 **These runs show no gain in the p99,** and their rates overlap. No run on 32 cores was made.
+A fourth run of the new engine, with compilation logs, had 53,000 rows a second and a p99 of 112 ms. In the two logs that were read, the job discarded no compiled method of the trees.
+It discarded `Reclaimer.runStep` one to three times, which the old engine did once. The cause of the two high p99s was not found.
 
 ## What did not help
 
