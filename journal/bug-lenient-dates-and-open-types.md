@@ -17,7 +17,7 @@ Found by models that tested the [earlier fixes](bug-typed-tables-guess.md).
 - Refusing the put of such an enum would break tables that have no index, and would not cover stored rows. The query's refusal has a remedy of one line: pass the stored string.
   It also hits a nested plain map in an `Object`, which worked. An `Object` that is the enum itself, and tables of `JsonNode` or `Map`, are not refused.
 
-**What remains.** The pattern of a `DateTimeFormatter` that was passed to a deserializer cannot be read. Its dates are checked only if they start as `uuuu-MM-dd`.
+**What remains.** These checks also [refused valid dates](bug-valid-dates-refused.md). The pattern of a `DateTimeFormatter` that was passed to a deserializer cannot be read. Its dates are checked only if they start as `uuuu-MM-dd`.
 
 **Cost.** A row that differs from the mapper's encoding parses each date twice. That was not timed.
 

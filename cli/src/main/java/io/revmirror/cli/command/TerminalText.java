@@ -11,6 +11,9 @@ import java.util.regex.Pattern;
 public final class TerminalText {
   private static final Pattern CONTROL_CHARACTER = Pattern.compile("\\p{Cc}");
 
+  /** An {@code ImpliedMarker} with a checksum. Escaping its tabs would print invalid JSON. */
+  private static final Pattern MARKER = Pattern.compile("\"  [ \\t]{16,17}:");
+
   private TerminalText() {}
 
   /** Returns the text that {@code bytes} encode, or empty if they are not valid UTF-8. */
@@ -32,6 +35,7 @@ public final class TerminalText {
   /** Returns UTF-8 as escaped text, and other bytes in hexadecimal. */
   public static String formatBytes(byte[] bytes) {
     return decodeUtf8(bytes)
+        .map(text -> MARKER.matcher(text).replaceAll(match -> match.group().replace('\t', ' ')))
         .map(TerminalText::escapeControlCharacters)
         .orElseGet(() -> "0x" + HexFormat.of().formatHex(bytes));
   }

@@ -24,6 +24,9 @@ public enum ImpliedMarker {
   /** Precedes an operand that a class has completed, and that therefore lacks no default value. */
   public static final String OPERAND_PREFIX = "  ";
 
+  /** Precedes an operand whose declared type has only maps, collections and scalars. */
+  public static final String EXACT_OPERAND_PREFIX = OPERAND_PREFIX + ' ';
+
   private static final int CHECKSUM_BIT_COUNT = 16;
   private static final int MAX_LENGTH = 3 + CHECKSUM_BIT_COUNT;
   private static final byte[] TRUE = "true".getBytes(US_ASCII);

@@ -83,6 +83,8 @@ public final class JsonUpdates {
           List<JsonTree> elements = getElements(findMember(root, path));
           JsonTree removed = parseValue(element);
           boolean isTyped = isCompleted(element);
+          boolean isExact =
+              Keys.hasPrefix(element, Keys.fromString(ImpliedMarker.EXACT_OPERAND_PREFIX));
           int index = findElement(elements, stored -> JsonEquality.EXACT.isEqual(stored, removed));
           if (index >= 0) {
             // Without a class, the markers of that element identify its forms without markers.
@@ -94,7 +96,8 @@ public final class JsonUpdates {
             checkUnambiguous(
                 elements,
                 stored ->
-                    JsonEquality.IGNORING_ZERO_VALUES.isEqual(stored, removed)
+                    !isExact
+                        && JsonEquality.IGNORING_ZERO_VALUES.isEqual(stored, removed)
                         && JsonEquality.IGNORING_ZERO_VALUES.isEqual(stored, match)
                         && !isRemoved.test(stored));
             elements.removeIf(isRemoved);
@@ -106,7 +109,7 @@ public final class JsonUpdates {
           }
           JsonEquality equality =
               isTyped ? JsonEquality.IGNORING_OUTER_MEMBERS : JsonEquality.IGNORING_ANY_MEMBERS;
-          checkUnambiguous(elements, stored -> equality.isEqual(stored, removed));
+          checkUnambiguous(elements, stored -> !isExact && equality.isEqual(stored, removed));
           return Optional.empty();
         };
     return describeFailure("remove from", pointer, key, removal).orElse(value);

@@ -147,6 +147,8 @@ class JsonUpdatesTest {
         .hasMessageContaining("element 0 differs only");
     assertThat(JsonUpdates.addToSet(KEY, value, "/s", toJson("  {'p':1}")))
         .isEqualTo(toJson("{'s':[{'p':1,'q':false},{'p':1}]}"));
+    assertThat(JsonUpdates.addToSet(KEY, toJson("{'s':[{}]}"), "/s", toJson("{'q':0}")))
+        .isEqualTo(toJson("{'s':[{},{'q':0}]}"));
   }
 
   /** The same bytes are a correct update if the member has no default value of true. */

@@ -30,7 +30,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The bytes of a row depend on no index catalog, because a writer's may be filtered or outdated.
  */
 public final class JsonCodec<T> implements ValueCodec<T> {
-  /** {@code isComplete} is true if the row is known to store each non-null member of its value. */
+  /**
+   * {@code isComplete} is true if the row is known to store each non-null member of {@code value}.
+   */
   private record OwnRow<T>(T value, boolean isComplete) {}
 
   private static final List<Inclusion> INCLUSIONS = List.of(Inclusion.values());
@@ -200,11 +202,12 @@ public final class JsonCodec<T> implements ValueCodec<T> {
                 ? merger.mergeValue(value, inclusion)
                 : binding.writeValue(value, inclusion);
         OwnRow<T> row = decodeOwnRow(NO_KEY, bytes, () -> IndexCatalog.EMPTY);
-        Difference difference =
-            ValueComparison.findDifference(value, row.value(), binding, catalog);
+        ValueComparison comparison = new ValueComparison(binding, catalog);
+        Difference difference = comparison.compareValues(value, row.value());
         // A merge can keep a member that the mapper omits, which may still need its marker.
         if (difference == null
             && row.isComplete()
+            && !comparison.hasErasedClass()
             && inclusion == Inclusion.CONFIGURED
             && (merger == null || merger.isReplacement())) {
           return bytes;
@@ -217,7 +220,8 @@ public final class JsonCodec<T> implements ValueCodec<T> {
           failure = difference.toException();
           continue;
         }
-        byte[] completed = addImpliedMembers(bytes, value, merger != null, inclusion);
+        byte[] completed =
+            addImpliedMembers(bytes, value, merger != null, comparison.hasErasedClass(), inclusion);
         if (completed != null) {
           return completed;
         }
@@ -230,7 +234,8 @@ public final class JsonCodec<T> implements ValueCodec<T> {
 
   /** Returns null if only a wider inclusion ensures that a merge stores every changed member. */
   private byte @Nullable [] addImpliedMembers(
-      byte[] bytes, T value, boolean isMerged, Inclusion inclusion) throws IOException {
+      byte[] bytes, T value, boolean isMerged, boolean hasErasedClass, Inclusion inclusion)
+      throws IOException {
     if (isTreeTable) {
       return bytes;
     }
@@ -240,6 +245,9 @@ public final class JsonCodec<T> implements ValueCodec<T> {
         && !members.hasOmittedMember(
             value, isMerged ? binding.writeValue(value, inclusion) : bytes)) {
       return bytes;
+    }
+    if (isConfigured && isMerged && hasErasedClass) {
+      return null;
     }
     // A merge may store the elements of a set in another order than value has.
     byte[] completed = members.completeRow(bytes, isMerged ? decode(bytes) : value);

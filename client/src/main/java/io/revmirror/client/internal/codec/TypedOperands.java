@@ -5,6 +5,7 @@ import io.revmirror.client.internal.codec.JsonTree.ArrayTree;
 import io.revmirror.client.internal.codec.JsonTree.ObjectTree;
 import io.revmirror.client.internal.codec.JsonTree.Scalar;
 import io.revmirror.client.internal.codec.PointerTypes.Declaration;
+import io.revmirror.client.internal.codec.PointerTypes.Target;
 import io.revmirror.client.internal.codec.decoder.TypeDescription.BeanType;
 import io.revmirror.client.internal.codec.decoder.TypeDescription.MapType;
 import io.revmirror.client.internal.codec.decoder.TypeDescription.ScalarType;
@@ -14,6 +15,7 @@ import io.revmirror.engine.extract.ImpliedMarker;
 import io.revmirror.engine.model.Keys;
 import java.io.IOException;
 import java.lang.reflect.Type;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,22 +56,53 @@ public final class TypedOperands {
       boolean isElement = role != Role.EXPECTED_VALUE;
       JsonTree value = isElement ? new ArrayTree(List.of(tree)) : tree;
       Inclusion inclusion = role == Role.ADDED_ELEMENT ? Inclusion.NON_NULL : Inclusion.ALWAYS;
+      var targets = PointerTypes.resolvePointer(rootClass, pointer, binding, catalog).getTargets();
+      if (!targets.isEmpty() && targets.stream().allMatch(target -> isExact(value, target))) {
+        return addPrefix(ImpliedMarker.EXACT_OPERAND_PREFIX, operand);
+      }
       List<JsonTree> results =
-          PointerTypes.resolvePointer(rootClass, pointer, binding, catalog).getTargets().stream()
+          targets.stream()
               .map(target -> completeValue(value, target.type(), target.declaration(), inclusion))
               .distinct()
               .toList();
       if (results.size() != 1 || !hasCompletedObject(results.getFirst())) {
         return operand;
       }
-      return new ByteWriter()
-          .writeRaw(Keys.fromString(ImpliedMarker.OPERAND_PREFIX))
-          .writeRaw(
-              JsonText.writeTree(isElement ? results.getFirst().getElement(0) : results.getFirst()))
-          .toByteArray();
+      return addPrefix(
+          ImpliedMarker.OPERAND_PREFIX,
+          JsonText.writeTree(isElement ? results.getFirst().getElement(0) : results.getFirst()));
     } catch (IOException _) {
       return operand; // The leader names the limit that it exceeds.
     }
+  }
+
+  private static byte[] addPrefix(String prefix, byte[] operand) {
+    return new ByteWriter().writeRaw(Keys.fromString(prefix)).writeRaw(operand).toByteArray();
+  }
+
+  private boolean isExact(JsonTree value, Target target) {
+    return target.declaration() != null
+        && !target.declaration().member().isCustom()
+        && hasOnlyMaps(value, target.type());
+  }
+
+  /** Returns whether each object in {@code value} is a map, for which no mapper has defaults. */
+  private boolean hasOnlyMaps(JsonTree value, Type type) {
+    return switch (catalog.describeType(type)) {
+      case WrapperType(Type content, boolean isArray) when isArray && value instanceof ArrayTree ->
+          value.elements().stream().allMatch(element -> hasOnlyMaps(element, content));
+      // A map of Object can be the untyped view of a class.
+      case MapType map when value instanceof ObjectTree ->
+          !isUntyped(map.valueType())
+              && value.members().values().stream()
+                  .allMatch(entry -> hasOnlyMaps(entry, map.valueType()));
+      default -> value instanceof Scalar;
+    };
+  }
+
+  private boolean isUntyped(Type type) {
+    return catalog.describeType(type) instanceof ScalarType(Class<?> scalar)
+        && (scalar == Object.class || binding.getVersion().containsClass(scalar));
   }
 
   private static boolean hasCompletedObject(JsonTree value) {
@@ -128,7 +161,14 @@ public final class TypedOperands {
     String idName =
         Objects.requireNonNullElse(
             info.getPropertyName(), Objects.toString(info.getIdType().getDefaultPropertyName()));
-    return completeBean(value, findSubtype(value.getMember(idName), type, parent), inclusion);
+    JsonTree completed =
+        completeBean(value, findSubtype(value.getMember(idName), type, parent), inclusion);
+    if (!(completed instanceof ObjectTree object) || !object.members().containsKey(idName)) {
+      return completed;
+    }
+    Map<String, ImpliedMarker> markers = new HashMap<>(object.markers());
+    markers.put(idName, ImpliedMarker.TYPE_ID);
+    return new ObjectTree(object.members(), object.sourceClass(), markers);
   }
 
   /** Returns {@code type} itself if {@code id} selects no subtype that the mapper reads. */

@@ -110,7 +110,9 @@ final class ValueComparison {
   /** The compared values that may read back in a form that {@code equals} distinguishes. */
   private long conversionCount;
 
-  private ValueComparison(JsonBinding<?> binding, ClassCatalog catalog) {
+  private boolean hasErasedClass;
+
+  ValueComparison(JsonBinding<?> binding, ClassCatalog catalog) {
     this.binding = binding;
     this.catalog = catalog;
   }
@@ -126,8 +128,16 @@ final class ValueComparison {
     return new ValueComparison(binding, catalog).compareValues(expected, actual);
   }
 
-  private @Nullable Difference compareValues(
-      @Nullable Object expectedValue, @Nullable Object actualValue) throws IOException {
+  /**
+   * Returns whether an instance of an application's class has read back as its JSON, such as a map.
+   * The decoded value then lacks the members that the mapper omits.
+   */
+  boolean hasErasedClass() {
+    return hasErasedClass;
+  }
+
+  @Nullable Difference compareValues(@Nullable Object expectedValue, @Nullable Object actualValue)
+      throws IOException {
     comparisonCount++;
     if (expectedValue == actualValue
         || (expectedValue != null
@@ -220,6 +230,7 @@ final class ValueComparison {
               : !JdkValues.isUntyped(expected) && compareValues(json, actual) == null;
       return isEqual ? null : OTHER_VALUE;
     }
+    hasErasedClass = true;
     Class<?> type =
         expected instanceof Enum<?> constant ? constant.getDeclaringClass() : expected.getClass();
     Object decoded;

@@ -3,6 +3,7 @@ package io.revmirror.client.internal.codec;
 import static io.revmirror.engine.extract.MarkedJson.toJson;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
@@ -14,15 +15,21 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.databind.DatabindContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.annotation.JsonTypeIdResolver;
 import com.fasterxml.jackson.databind.jsontype.BasicPolymorphicTypeValidator;
+import com.fasterxml.jackson.databind.jsontype.impl.TypeIdResolverBase;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.POJONode;
 import io.revmirror.client.internal.codec.TypedOperands.Role;
 import io.revmirror.client.internal.codec.jackson2.Jackson2Binding;
 import io.revmirror.client.internal.codec.jackson3.Jackson3Binding;
+import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.engine.extract.JsonUpdates;
 import io.revmirror.engine.extract.MarkedJson;
 import io.revmirror.engine.model.FieldType;
@@ -85,6 +92,32 @@ class ImpliedMembersTest {
     account.user = "bob";
     assertThat(encodeValue(new Accounts(List.of(account))))
         .isEqualTo("{'members':[{'user':'bob','active'=true}]}");
+  }
+
+  @Test
+  void valueDeclaredAsObjectHasItsOmittedMembers() throws IOException {
+    record Envelope(Object payload) {}
+    record Attributes(Map<String, Object> values) {}
+    String row = "{'payload':{'user':'bob','admin'=false}}";
+    assertThat(encodeValue(new Envelope(BOB))).isEqualTo(row);
+    assertThat(encodeValue(new Attributes(Map.of("a", List.of(BOB)))))
+        .isEqualTo("{'values':{'a':[{'user':'bob','admin'=false}]}}");
+    for (String stored : List.of(row, "{'payload':null}", "{'x':1,'payload':{'user':'bob'}}")) {
+      assertThat(mergeValue(stored, new Envelope(BOB)))
+          .as(stored)
+          .containsPattern("'user':'bob','admin'[=:]false");
+    }
+  }
+
+  /** The tree is compared as its configured JSON, which lacks the member. */
+  @Test
+  void pojoNodeLacksItsOmittedMembers() throws IOException {
+    record Envelope(JsonNode payload) {}
+    String row =
+        formatRow(
+            TestCodecs.createCodec(JacksonVersion.JACKSON_2, Envelope.class)
+                .encode(new Envelope(new POJONode(BOB))));
+    ExpectedFailure.assertFails("to contain", () -> assertThat(row).contains("admin"));
   }
 
   @Test
@@ -324,7 +357,7 @@ class ImpliedMembersTest {
   void addedElementHasEveryMemberThatItsClassDecodes() {
     Map.of(
             List.of("/members", "{'type':'user','user':'bob'}"),
-            "{'type':'user','user':'bob','admin'=false}",
+            "{'type'~'user','user':'bob','admin'=false}",
             List.of("/wrapped", "{'user':{'user':'bob'}}"),
             "{'user':{'user':'bob','admin'=false}}",
             List.of("/users", "{'user':'bob'}"),
@@ -479,6 +512,71 @@ class ImpliedMembersTest {
     assertThat(removeElement(DoorGrants.class, row, "{'user':'bob'}")).isEqualTo(row);
     row = "{'members':[{'user':'bob'}]}";
     assertThat(removeElement(DoorGrants.class, row, "{'user':'bob','door':0}")).isEqualTo(row);
+  }
+
+  @Test
+  void mapOfScalarsIsNeverAmbiguous() {
+    record Quotas(List<Map<String, Integer>> members) {}
+    record Untyped(List<Map<String, Object>> members) {}
+    assertEqualForms(Quotas.class, List.of("{'a':1}"), "{'a':1,'b':0}");
+    assertEqualForms(Quotas.class, List.of("{'a':1}"), "{'a':1,'b':2}");
+    assertEqualForms(Quotas.class, List.of("{'a':1,'b':0}"), "{'a':1}");
+    assertThatThrownBy(() -> removeElement(Untyped.class, "{'members':[{'a':1,'b':0}]}", "{'a':1}"))
+        .hasMessageContaining("element 0 differs only");
+  }
+
+  /** The leader cannot tell a map inside an object from an object of a newer class. */
+  @Test
+  void removalIsRefusedBesideANestedMapWithAFurtherEmptyEntry() {
+    record Selector(Map<String, String> labels) {}
+    record Selectors(List<Selector> members) {}
+    String row = "{'members':[{'labels':{'a':'x','b':''}},{'labels':{'a':'x'}}]}";
+    ExpectedFailure.assertFails(
+        "element 0 differs only",
+        () ->
+            assertThatCode(() -> removeElement(Selectors.class, row, "{'labels':{'a':'x'}}"))
+                .doesNotThrowAnyException());
+  }
+
+  static final class KindResolver extends TypeIdResolverBase {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public String idFromValue(Object value) {
+      return "guest";
+    }
+
+    @Override
+    public String idFromValueAndType(Object value, Class<?> type) {
+      return "guest";
+    }
+
+    @Override
+    public JsonTypeInfo.Id getMechanism() {
+      return JsonTypeInfo.Id.CUSTOM;
+    }
+
+    @Override
+    public JavaType typeFromId(DatabindContext context, String id) {
+      return context.constructType(Guest.class);
+    }
+  }
+
+  @Test
+  void addedElementOfACustomTypeIdHasTheBytesOfAPut() throws IOException {
+    record Team(
+        @JsonTypeInfo(use = JsonTypeInfo.Id.CUSTOM, property = "kind")
+            @JsonTypeIdResolver(KindResolver.class)
+            List<Principal> members) {}
+    JsonCodec<Team> codec = TestCodecs.createCodec(JacksonVersion.JACKSON_2, Team.class);
+    byte[] element =
+        codec
+            .getOperands()
+            .completeOperand(
+                "/members", toJson("{'kind':'guest','user':'bob'}"), Role.ADDED_ELEMENT);
+    assertThat(formatRow(JsonUpdates.addToSet(KEY, null, "/members", element)))
+        .isEqualTo("{'members':[{'kind'~'guest','user':'bob','active'=false}]}")
+        .isEqualTo(formatRow(codec.encode(new Team(List.of(new Guest("bob", false))))));
   }
 
   @Test

@@ -140,7 +140,8 @@ class SetUpdatePropertyTest {
           row = codec.encode(toValue(model));
         }
         case 1, 2 -> {
-          row = JsonUpdates.addToSet(KEY, row, POINTER, encodeOperand(element, Role.ADDED_ELEMENT));
+          byte[] operand = encodeOperand(omitMembers(element), Role.ADDED_ELEMENT);
+          row = JsonUpdates.addToSet(KEY, row, POINTER, operand);
           if (!model.contains(element)) {
             model.add(element);
           }
@@ -156,22 +157,28 @@ class SetUpdatePropertyTest {
       if (!isTyped && !toElement(configured).equals(element)) {
         return; // The mapper's form is that of another element.
       }
+      JsonNode argument = isTyped ? omitMembers(element) : configured;
       try {
         byte[] operand =
             isTyped
-                ? encodeOperand(element, Role.REMOVED_ELEMENT)
-                : MAPPER.writeValueAsBytes(configured);
+                ? encodeOperand(argument, Role.REMOVED_ELEMENT)
+                : MAPPER.writeValueAsBytes(argument);
         row = JsonUpdates.removeFromSet(KEY, row, POINTER, operand);
         model.removeIf(element::equals);
       } catch (InvalidValueException e) {
+        if (isTyped || model.contains(element)) {
+          assertThat(argument.has("door")).as("refused %s: %s", argument, e).isFalse();
+        }
+        if (isTyped) {
+          assertThat(toConfiguredForm(element.deepCopy().put("door", 0)))
+              .as("the mapper writes a door of 0 like null; refused: %s", e)
+              .isEqualTo(configured);
+        }
         assertThat(model)
             .as("refused: %s", e)
             .anyMatch(other -> isSimilar(other, element, isTyped));
         // A typed argument that names every member is never ambiguous.
-        byte[] operand =
-            codec
-                .getOperands()
-                .completeOperand(POINTER, MAPPER.writeValueAsBytes(element), Role.REMOVED_ELEMENT);
+        byte[] operand = encodeOperand(element, Role.REMOVED_ELEMENT);
         row = JsonUpdates.removeFromSet(KEY, row, POINTER, operand);
         model.removeIf(element::equals);
       }
@@ -238,7 +245,7 @@ class SetUpdatePropertyTest {
     }
 
     /** Leaves out random members, as long as the operand decodes to {@code element}. */
-    private byte[] encodeOperand(ObjectNode element, Role role) throws IOException {
+    private JsonNode omitMembers(ObjectNode element) {
       ObjectNode operand = element.deepCopy();
       for (String name : List.of("level", "active", "door")) {
         ObjectNode shorter = operand.deepCopy().without(name);
@@ -246,6 +253,10 @@ class SetUpdatePropertyTest {
           operand = shorter;
         }
       }
+      return operand;
+    }
+
+    private byte[] encodeOperand(JsonNode operand, Role role) throws IOException {
       return codec.getOperands().completeOperand(POINTER, MAPPER.writeValueAsBytes(operand), role);
     }
 

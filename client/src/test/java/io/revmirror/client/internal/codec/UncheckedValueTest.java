@@ -259,7 +259,7 @@ Extensible     | {'a':%s}
 
     @Override
     public JavaType typeFromId(DatabindContext context, String id) {
-      return context.constructType(Person.class);
+      return id.equals("p") ? context.constructType(Person.class) : null;
     }
 
     @Override
@@ -269,7 +269,7 @@ Extensible     | {'a':%s}
   }
 
   @Test
-  void subtypeThatCannotBeFoundIsReadOnlyAsTheMapperWritesIt() throws IOException {
+  void subtypeIsCheckedAsTheResolverOfItsMemberSelectsIt() throws IOException {
     @JsonInclude(JsonInclude.Include.NON_NULL)
     record Custom(
         @JsonTypeInfo(use = JsonTypeInfo.Id.CUSTOM, property = "t")
@@ -280,6 +280,14 @@ Extensible     | {'a':%s}
     assertThat(readRow(codec, "{'party':{'t':'p','target':null}}").party())
         .isEqualTo(new Person(null));
     assertThatThrownBy(() -> readRow(codec, "{'party':{'t':'p','target':{'role':1}}}"))
+        .hasMessageContaining("member /party/target/role ");
+    assertThat(readRow(codec, "{'party':{'t':'p'},'x':1}").party()).isEqualTo(new Person(null));
+
+    JsonCodec<Custom> skipping =
+        createCodec(
+            Custom.class,
+            JsonMapper.builder().disable(DeserializationFeature.FAIL_ON_INVALID_SUBTYPE));
+    assertThatThrownBy(() -> readRow(skipping, "{'party':{'t':'q'}}"))
         .hasMessageContainingAll("member /party ", "cannot be checked");
   }
 

@@ -71,8 +71,8 @@ public final class EncodingVerifier {
     }
   }
 
-  /** A member of a stored object, which {@code owner} declares, perhaps as an unwrapped part. */
-  private record StoredMember(String name, List<String> aliases, Class<?> owner, Member member) {}
+  /** A member of a stored object, perhaps that of an unwrapped part. */
+  private record StoredMember(String name, List<String> aliases, Member member) {}
 
   private final MapperInspector mapper;
   private final PropertyWriter propertyWriter;
@@ -143,7 +143,10 @@ public final class EncodingVerifier {
               mapper,
               (subtype, typeIdMember) ->
                   createConcreteCheck(
-                      mapper.specializeType(type, subtype), null, writer, typeIdMember));
+                      mapper.specializeType(type, subtype),
+                      TimeChecks.isTime(subtype) ? member : null,
+                      writer,
+                      typeIdMember));
     } else {
       Type decodedType = description instanceof BeanType ? mapper.findDecodedType(type) : type;
       check = createConcreteCheck(decodedType, member, writer, null);
@@ -242,7 +245,7 @@ public final class EncodingVerifier {
   private EncodingCheck createBeanCheck(BeanType bean, @Nullable MemberCheck typeIdMember) {
     Map<String, MemberCheck> checks = new LinkedHashMap<>();
     for (StoredMember stored : listStoredMembers(bean, new HashSet<>())) {
-      EncodingCheck check = createMemberCheck(stored.owner(), stored.member());
+      EncodingCheck check = createMemberCheck(stored.member());
       checks.putIfAbsent(stored.name(), new MemberCheck(stored.name(), stored.aliases(), check));
     }
     if (typeIdMember != null) {
@@ -271,24 +274,23 @@ public final class EncodingVerifier {
               new StoredMember(
                   toStoredName.apply(inner.name()),
                   inner.aliases().stream().map(toStoredName).toList(),
-                  inner.owner(),
                   inner.member()));
         }
       } else {
-        members.add(new StoredMember(member.name(), member.aliases(), bean.rawClass(), member));
+        members.add(new StoredMember(member.name(), member.aliases(), member));
       }
     }
     enclosingClasses.remove(bean.rawClass());
     return members;
   }
 
-  private EncodingCheck createMemberCheck(Class<?> owner, Member member) {
+  private EncodingCheck createMemberCheck(Member member) {
     return new LazyCheck(
         member.type(),
         member,
         value -> {
           try {
-            return toText(propertyWriter.writeProperty(owner, member.name(), value));
+            return toText(propertyWriter.writeProperty(member.owner(), member.name(), value));
           } catch (IOException | ClassCastException _) {
             // A serializer of the application writes an object that contains value.
             return writeText(value);

@@ -7,6 +7,7 @@ import java.lang.reflect.Type;
 import java.text.DateFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.TimeZone;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -90,6 +91,8 @@ public interface MapperInspector {
   DateFormat getDateFormat();
 
   Locale getLocale();
+
+  TimeZone getTimeZone();
 
   Object readValue(Type type, String json) throws IOException;
 

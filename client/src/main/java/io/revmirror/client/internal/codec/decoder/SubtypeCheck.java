@@ -1,5 +1,7 @@
 package io.revmirror.client.internal.codec.decoder;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeInfo.As;
 import io.revmirror.client.internal.codec.decoder.TypeDescription.BeanType;
@@ -28,7 +30,11 @@ final class SubtypeCheck implements EncodingCheck {
         throws IOException;
   }
 
+  /** A resolver of the application may accept any id. */
+  private static final int MAX_RESOLVED_ID_COUNT = 1024;
+
   private final Type type;
+  private final @Nullable Member parent;
   private final Class<?> baseClass;
   private final MapperInspector mapper;
   private final CheckFactory factory;
@@ -42,6 +48,7 @@ final class SubtypeCheck implements EncodingCheck {
   private final @Nullable As inclusion;
   private final @Nullable String idName;
   private final Map<String, Class<?>> subtypesById = new LinkedHashMap<>();
+  private final Map<String, Class<?>> resolvedSubtypes = new ConcurrentHashMap<>();
   private final Map<Class<?>, EncodingCheck> checks = new ConcurrentHashMap<>();
 
   SubtypeCheck(
@@ -51,6 +58,7 @@ final class SubtypeCheck implements EncodingCheck {
       MapperInspector mapper,
       CheckFactory factory) {
     this.type = type;
+    this.parent = parent;
     this.baseClass = bean.rawClass();
     this.mapper = mapper;
     this.factory = factory;
@@ -143,6 +151,9 @@ final class SubtypeCheck implements EncodingCheck {
   private Set<Class<?>> findSubtypes(EncodingScan scan, @Nullable String typeId, int start) {
     JsonTypeInfo.Id idType = typeInfo == null ? null : typeInfo.getIdType();
     Class<?> subtype = typeId == null || idType == null ? null : findById(idType, typeId);
+    if (subtype == null && isTypedByMember && typeId != null) {
+      subtype = resolveSubtype(requireNonNull(parent), typeId);
+    }
     if (subtype != null) {
       return Set.of(subtype);
     }
@@ -154,7 +165,11 @@ final class SubtypeCheck implements EncodingCheck {
                 ? constant.getDeclaringClass()
                 : value == null ? Void.class : value.getClass());
       } catch (IOException | RuntimeException _) {
-        // The value needs its context, such as an object id or a root name.
+        // The value needs its context, such as an object id, a root name or a date pattern.
+        Class<?> named = typeInfo == null && typeId != null ? mapper.findClass(typeId) : null;
+        if (named != null && TimeChecks.isTime(named)) {
+          return Set.of(named);
+        }
       }
     }
     Class<?> defaultClass = typeInfo == null ? null : typeInfo.getDefaultImpl();
@@ -168,6 +183,25 @@ final class SubtypeCheck implements EncodingCheck {
       subtypes.add(defaultClass);
     }
     return subtypes;
+  }
+
+  /** Asks the mapper's resolver of {@code member}, which may be the application's own. */
+  private @Nullable Class<?> resolveSubtype(Member member, String typeId) {
+    Class<?> subtype = resolvedSubtypes.get(typeId);
+    try {
+      if (subtype == null
+          && mapper.describeType(mapper.resolveTypeId(member.owner(), member.name(), type, typeId))
+              instanceof BeanType bean
+          && bean.rawClass() != baseClass) {
+        subtype = bean.rawClass();
+        if (resolvedSubtypes.size() < MAX_RESOLVED_ID_COUNT) {
+          resolvedSubtypes.put(typeId, subtype);
+        }
+      }
+    } catch (IOException | RuntimeException _) {
+      // The id selects no class.
+    }
+    return subtype;
   }
 
   private @Nullable Class<?> findById(JsonTypeInfo.Id idType, String typeId) {

@@ -70,7 +70,7 @@ public sealed interface TypeDescription {
   }
 
   /**
-   * A property.
+   * A property of {@code owner}.
    *
    * @param isCustom whether it has its own deserializer or converter
    * @param typeInfo the type information that the property itself declares
@@ -79,6 +79,7 @@ public sealed interface TypeDescription {
    *     type}
    */
   record Member(
+      Class<?> owner,
       String name,
       List<String> aliases,
       Type type,

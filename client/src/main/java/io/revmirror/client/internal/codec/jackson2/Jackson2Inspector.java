@@ -31,6 +31,7 @@ import java.text.DateFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.TimeZone;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -220,6 +221,11 @@ record Jackson2Inspector(ObjectMapper mapper, DeserializationConfig config)
   @Override
   public Locale getLocale() {
     return config.getLocale();
+  }
+
+  @Override
+  public TimeZone getTimeZone() {
+    return config.getTimeZone();
   }
 
   @Override

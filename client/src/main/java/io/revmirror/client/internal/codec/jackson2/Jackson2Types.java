@@ -53,7 +53,7 @@ record Jackson2Types(DeserializationConfig config) {
         rawClass,
         bean.findProperties().stream()
             .filter(property -> property.getPrimaryMember() != null)
-            .map(this::describeMember)
+            .map(property -> describeMember(rawClass, property))
             .toList(),
         config.isEnabled(MapperFeature.ACCEPT_CASE_INSENSITIVE_PROPERTIES)
             || TypeDescription.ignoresCase(format),
@@ -84,11 +84,12 @@ record Jackson2Types(DeserializationConfig config) {
     return subtypes;
   }
 
-  private Member describeMember(BeanPropertyDefinition property) {
+  private Member describeMember(Class<?> owner, BeanPropertyDefinition property) {
     AnnotationIntrospector annotations = config.getAnnotationIntrospector();
     AnnotatedMember member = property.getPrimaryMember();
     NameTransformer unwrapper = annotations.findUnwrappingNameTransformer(member);
     return new Member(
+        owner,
         property.getName(),
         Stream.ofNullable(annotations.findPropertyAliases(member))
             .flatMap(List::stream)

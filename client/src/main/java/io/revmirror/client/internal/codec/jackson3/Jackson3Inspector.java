@@ -10,6 +10,7 @@ import java.text.DateFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.TimeZone;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.StreamReadConstraints;
@@ -240,6 +241,11 @@ record Jackson3Inspector(ObjectMapper mapper, DeserializationConfig config)
   @Override
   public Locale getLocale() {
     return config.getLocale();
+  }
+
+  @Override
+  public TimeZone getTimeZone() {
+    return config.getTimeZone();
   }
 
   @Override

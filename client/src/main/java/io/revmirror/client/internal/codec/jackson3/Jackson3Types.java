@@ -57,7 +57,7 @@ record Jackson3Types(DeserializationConfig config) {
         rawClass,
         bean.findProperties().stream()
             .filter(property -> property.getPrimaryMember() != null)
-            .map(this::describeMember)
+            .map(property -> describeMember(rawClass, property))
             .toList(),
         config.isEnabled(MapperFeature.ACCEPT_CASE_INSENSITIVE_PROPERTIES)
             || TypeDescription.ignoresCase(format),
@@ -88,11 +88,12 @@ record Jackson3Types(DeserializationConfig config) {
     return subtypes;
   }
 
-  private Member describeMember(BeanPropertyDefinition property) {
+  private Member describeMember(Class<?> owner, BeanPropertyDefinition property) {
     AnnotationIntrospector annotations = config.getAnnotationIntrospector();
     AnnotatedMember member = property.getPrimaryMember();
     NameTransformer unwrapper = annotations.findUnwrappingNameTransformer(config, member);
     return new Member(
+        owner,
         property.getName(),
         Stream.ofNullable(annotations.findPropertyAliases(config, member))
             .flatMap(List::stream)
