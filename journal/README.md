@@ -55,6 +55,8 @@ the performance targets, which are [under Measurements](#measurements).
 - [page-faults](page-faults.md): Another thread populates memory just ahead of the allocator.
 - [index-ownership](index-ownership.md): The leader derives index entries from replicated definitions, and replicas only apply them.
 - [index-nulls](index-nulls.md): Entries with a null field go into a second tree, pointers lead through arrays, and stored indexes are upgraded online.
+- [cheaper-apply](cheaper-apply.md): Where an applied row's time goes, shared separators, and what bounds the gain.
+- [critical-bits](critical-bits.md): A leaf search reads one row key instead of seven.
 
 ## Transactions
 
@@ -255,6 +257,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-created-index-shares-prefix](bug-created-index-shares-prefix.md): `Transaction.createIndex` kept the caller's key prefix array.
 - [bug-csv-line-number-too-high](bug-csv-line-number-too-high.md): A CSV import printed a resume line that was too high, and the resumed import skipped a row.
 - [bug-cursor-unused-bits](bug-cursor-unused-bits.md): A cursor with a modified last character was accepted.
+- [bug-custom-type-id-refuses-row](bug-custom-type-id-refuses-row.md): A member's own type id resolver made a marked row unreadable.
 - [bug-deleted-cache-directory](bug-deleted-cache-directory.md): A running mirror never created its deleted cache directory again, so its next start downloaded a snapshot.
 - [bug-demo-signal](bug-demo-signal.md): Ctrl-C on `demo` without `--json` printed `UNAVAILABLE` instead of `CLOSED`.
 - [bug-demo-signal-during-format](bug-demo-signal-during-format.md): A signal while `demo` formatted its nodes left its temporary directory.
@@ -349,6 +352,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-lock-waiters-block-unlock](bug-lock-waiters-block-unlock.md): A lock was never released once 1,023 calls of its holder's connection waited for it.
 - [bug-log-indexes-of-lost-history](bug-log-indexes-of-lost-history.md): Log indexes of a lost history hid later compactions and revocations.
 - [bug-many-unknown-outcomes-expire](bug-many-unknown-outcomes-expire.md): A client's oldest unknown outcomes expired early once it had more than 262,144.
+- [bug-marker-tabs-in-output](bug-marker-tabs-in-output.md): `get` printed a marked row as invalid JSON.
 - [bug-markers-outlive-edits](bug-markers-outlive-edits.md): A set update missed an unmarked element, and a marker outlived its meaning.
 - [bug-merge-alters-ignored-data](bug-merge-alters-ignored-data.md): A merge moved skipped array elements to the end, and gave a replacement object the read-only member of its predecessor.
 - [bug-missing-checkpoint-cause](bug-missing-checkpoint-cause.md): `backup` and `compact` did not name a node's full disk as the cause of their failure.
@@ -356,6 +360,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-moving-ranges-stall-hot-key](bug-moving-ranges-stall-hot-key.md): Slow readers of ranges with moving bounds stalled a hot key for two thirds of the time.
 - [bug-no-headroom-at-default-disk-quota](bug-no-headroom-at-default-disk-quota.md): At the default disk quota there was no headroom, so the documented revocation was refused
 - [bug-number-expires-row](bug-number-expires-row.md): A row with `"expiresAt": -1.0` was saved and then deleted at once.
+- [bug-object-put-omits-members](bug-object-put-omits-members.md): A put lost the omitted members of a value declared as `Object`.
 - [bug-obsolete-log-refuses-writes-during-download](bug-obsolete-log-refuses-writes-during-download.md): A restarted follower's obsolete log stopped growing writes during its snapshot download
 - [bug-one-invalid-node-certificate](bug-one-invalid-node-certificate.md): One node with an expired certificate made every administrative command fail, `identity revoke` and `backup` included.
 - [bug-other-rows-split-shared-cooldown](bug-other-rows-split-shared-cooldown.md): Open: frequent writes to other rows let slow range readers exceed their quarter of a hot key.
@@ -444,10 +449,12 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-tutorial-revocation-at-quota](bug-tutorial-revocation-at-quota.md): The tutorial's `revokeUser` failed at a quota.
 - [bug-two-clusters-with-one-id](bug-two-clusters-with-one-id.md): Copies of the data directories formed a second cluster with the same id, and one of its disks stopped the original.
 - [bug-two-common-names](bug-two-common-names.md): A certificate with the subject `CN=alice,CN=Users,...` got the name `Users`, so revoking `alice` had no effect.
+- [bug-typed-map-update-refused](bug-typed-map-update-refused.md): Set updates on a list of maps were refused.
 - [bug-typed-tables-guess](bug-typed-tables-guess.md): Typed tables passed what they could not check.
 - [bug-uncommitted-id-expires-early](bug-uncommitted-id-expires-early.md): Open: an uncommitted id can resolve to `OUTCOME_EXPIRED` although its history is retained, if its session is older than the log.
 - [bug-untrue-command-results](bug-untrue-command-results.md): Some commands printed untrue messages or exit codes.
 - [bug-upgrade-reinstates-identity](bug-upgrade-reinstates-identity.md): The upgrade reinstated a revoked certificate that has several common names.
+- [bug-valid-dates-refused](bug-valid-dates-refused.md): Typed reads refused dates that 0.6.0 read correctly.
 - [bug-verify-through-alias](bug-verify-through-alias.md): `verify` succeeded for an unreachable member whose endpoint led to another node.
 - [bug-version-of-lost-commit-matches](bug-version-of-lost-commit-matches.md): After a `recover` that lost commits, an etcd comparison matches the `version` of a lost commit. Open.
 - [bug-warm-up-outlives-close](bug-warm-up-outlives-close.md): The warm-up outlived its mirror after heap exhaustion.
