@@ -216,3 +216,7 @@ No transaction failed, no read was refused, and no mirror reloaded. 0.5.0 was no
 - **Cold starts are bound by the mirrors' processors,** with five mirrors on each VM. With peers the one run took 15 s longer, and spared only the store's links.
 - The power losses found a bug in 9eaee297. They ran from another path than the AOT cache was created at, and each start logged a `NullPointerException` from `ClassLinker` and ended its warm-up early. It now finds a jar through the class's resource, and a moved installation starts without the warning.
 - Not run: `hot`, `heavy`, `degraded`, overload and replicas on separate machines, and a power loss at 20 million rows.
+
+## The speed work of 0.7.0
+
+The runs are in progress.
