@@ -5,6 +5,8 @@
 On 21 machines with TLS, at 45,000 and 63,000 commits a second, the slowest mirrors fell 5 and 20 s behind and refused reads. That run did not record why.
 The causes below were reproduced on one machine and in the simulation. **Which of them acted on those machines is not confirmed.**
 
+**The three changes below were all removed again,** because they [made a node with many mirrors worse](#why-the-changes-were-removed). They are 9da674c5, ad6b7d83 and 132d5dbf.
+
 ## Where the time goes
 
 A commit of the `fleet` workload is 320 bytes of stream. At 69,000 a second, direct writes included, a follower with 15 mirrors has 330 MB/s to send before compression. Those machines sent at most 150 to 310.
@@ -18,13 +20,13 @@ A commit of the `fleet` workload is 320 bytes of stream. At 69,000 a second, dir
 
 So on a link that could carry the compressed stream, mirrors fell behind, left one follower after another, and refused reads.
 
-## Changes
+## Changes tried
 
 1. A delivery of 256 KiB of small batches is one compressed frame. Only a mirror that is behind gets so much at once. It costs the node one compression for each such mirror.
 2. A stream's socket has `TCP_NOTSENT_LOWAT` of 128 KiB, so the backlog stays where it can still be merged. NIO lacks the option.
 3. The last 10 s of history are not paced. At 6,000 commits a second, memory already held 7 of them.
 
-No message changes, so 0.6.0 mirrors gain too.
+No message changed, so 0.6.0 mirrors gained too.
 
 ## Real processes
 
@@ -73,6 +75,23 @@ Cells are the ms from the end of a pause until the last mirror was within 300 ms
 
 With `NONE,28,30,0,0` the links are close to the compressed stream, and all three versions stay 1.1 to 1.3 s behind.
 
+## Why the changes were removed
+
+All runs above had at most one lagging mirror for each client loop, which hid the cost of a compression for each. A model testing the changes gave each node one client loop and three processors,
+and paused 36 mirrors with TLS for 0.5 s, beside puts of 4 KB. Cells are the highest staleness and the commit p99 in ms, 3 to 6 s after the pause, of one run each.
+
+| Stream | Before | Changes 1 to 3 | With at most eight merged frames for each time that the connection is full (132d5dbf) |
+|---|---|---|---|
+| 12 MB/s | 109; 2.9 | 2,159; 65, with refused reads | 104; 2.8 |
+| 20 MB/s | 102; 41 | 1,502; 430 | 1,827; 56 |
+
+Once the mirrors of a loop times the stream's rate exceed the speed of zstd, they all stay behind, and so all keep needing frames of their own. The limit of 132d5dbf removed that only at the lower rate.
+It also lost part of the gain: on the narrow link the highest staleness was 1,376 and 1,689 ms. That run began with a backlog from its warm-up, and failed 14 transactions.
+
+Why 20 MB/s still failed was not measured. History from the log is also compressed for each mirror, and without the kernel's buffer mirrors get there sooner. Change 3 was never run by itself on real processes, so it went too.
+
+The next attempt should compress each aligned 256 KiB of history once for the whole node, in memory and in the log, and test many mirrors for each loop from the start.
+
 ## What did not help, and wrong guesses
 
 - We suspected TCP's windows and the mirror's costs for each batch. At 30 ms a mirror caught up at its processor's or the link's limit.
@@ -83,8 +102,10 @@ With `NONE,28,30,0,0` the links are close to the compressed stream, and all thre
 
 ## What remains
 
+A link that is too narrow for the raw stream still makes mirrors refuse reads, and catching up beyond 16 MiB is still paced.
+
 A mirror that gets less of a processor than the write rate times its cost of a commit [falls behind without bound](bug-busy-threads-starve-mirror.md). With an eighteenth of a core, one was 8.6 s behind after 8 s at 50,000 commits a second, and current 2.2 s later.
 
-Merging starts only once the connection's queue holds 1 MiB. On a share of 0.75 MB/s that is a lag of 1.4 s, which presumably caused the 17 moves above. A lower watermark for streams was not tried.
+With the changes, merging started only once the connection's queue held 1 MiB. On a share of 0.75 MB/s that is a lag of 1.4 s, which presumably caused the 17 moves above. A lower watermark for streams was not tried.
 
 To tell the causes apart on separate machines, run `ss -tin` on the followers. Lagging mirrors that share a follower, with unsent bytes and a full congestion window, show the link. Those that share a machine, and are `rwnd_limited`, show its processors.

@@ -46,12 +46,6 @@ public interface Connection {
   }
 
   /**
-   * Keeps the kernel from accepting megabytes that it cannot send yet, where the transport allows
-   * that. {@link #isWritable} then shows sooner that the link or the receiver is too slow.
-   */
-  default void limitSocketBacklog() {}
-
-  /**
    * Returns whether a message is partly received, and its latest bytes arrived within {@code
    * maxIdleNanos}. It is always false on a transport that delivers messages whole.
    */

@@ -58,9 +58,6 @@ final class NettyConnection implements Connection {
   /** By default the kernel keeps the connection of a machine that lost power for two hours. */
   private static final int KEEPALIVE_IDLE_SECONDS = 60;
 
-  /** Bytes that await their acknowledgement do not count, so this limits no window. */
-  private static final long MAX_SOCKET_BACKLOG_BYTES = 128 << 10;
-
   private final Endpoint remoteEndpoint;
   private final FrameAssembler assembler;
   private final OutboundQueue outbound = new OutboundQueue();
@@ -206,11 +203,6 @@ final class NettyConnection implements Connection {
   @Override
   public boolean isWritable() {
     return outbound.isWritable();
-  }
-
-  @Override
-  public void limitSocketBacklog() {
-    NettyTransport.limitUnsentBytes(channel, MAX_SOCKET_BACKLOG_BYTES);
   }
 
   @Override

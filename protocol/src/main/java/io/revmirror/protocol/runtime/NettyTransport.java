@@ -47,13 +47,6 @@ final class NettyTransport {
         : NioIoHandler.newFactory(SelectorProvider.provider(), () -> strategy);
   }
 
-  /** Has no effect with NIO, which lacks the option, or on a closed channel. */
-  static void limitUnsentBytes(SocketChannel channel, long maxBytes) {
-    if (HAS_EPOLL && channel.isOpen()) {
-      channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, maxBytes);
-    }
-  }
-
   static SocketChannel createChannel() {
     return HAS_EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
   }

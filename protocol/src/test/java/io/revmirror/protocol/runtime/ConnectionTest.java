@@ -4,9 +4,7 @@ import static io.revmirror.protocol.runtime.RecordingHandler.awaitResult;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.netty.channel.epoll.Epoll;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.protocol.Endpoint;
@@ -27,7 +25,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -194,25 +191,6 @@ class ConnectionTest {
     awaitResult(server.opened).setReadEnabled(true);
     awaitResult(client.writable);
     await().until(connection::isWritable);
-  }
-
-  @Test
-  void limitedSocketBacklogMakesTheConnectionUnwritableSooner() {
-    assumeTrue(Epoll.isAvailable());
-    Connection connection = connectToPausedServer();
-    awaitResult(CompletableFuture.runAsync(() -> {}, serverLoop));
-    awaitResult(client.opened).limitSocketBacklog();
-    RaftPayload payload = new RaftPayload(new byte[64 << 10]);
-
-    int sentBytes = 0;
-    while (connection.isWritable()) {
-      connection.send(1, payload);
-      sentBytes += payload.bytes().length;
-      awaitResult(CompletableFuture.runAsync(() -> {}, clientLoop));
-    }
-
-    // The queue holds 1 MiB. By default the kernel adds up to 4 MiB.
-    assertThat(sentBytes).isBetween(1 << 20, 2 << 20);
   }
 
   @Test

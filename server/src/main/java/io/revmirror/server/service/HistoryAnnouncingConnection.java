@@ -55,11 +55,6 @@ final class HistoryAnnouncingConnection implements Connection {
   }
 
   @Override
-  public void limitSocketBacklog() {
-    delegate.limitSocketBacklog();
-  }
-
-  @Override
   public boolean isReceivingMessage(long maxIdleNanos) {
     return delegate.isReceivingMessage(maxIdleNanos);
   }

@@ -1,7 +1,5 @@
 package io.revmirror.server.stream;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.batch.BatchSlicer;
 import io.revmirror.engine.batch.ChangeBatch;
@@ -36,12 +34,6 @@ import org.jspecify.annotations.Nullable;
  * newest are also in memory. Methods that change the feed belong to the core loop.
  */
 public final class ChangeFeed implements History {
-  /**
-   * The history of this time is not paced. Its readers are mirrors that have just fallen behind and
-   * refuse reads, and at a high write rate less than a second of it fits in memory.
-   */
-  private static final long UNPACED_HISTORY_NANOS = SECONDS.toNanos(10);
-
   private record Head(long revision, long historyHash) {}
 
   private final LongSupplier nanoClock;
@@ -53,7 +45,6 @@ public final class ChangeFeed implements History {
 
   private final RecentBatches recentBatches;
   private final ExtentCache extents;
-  private final RevisionTimeline timeline = new RevisionTimeline(UNPACED_HISTORY_NANOS);
   private final List<SubscriberGroup> groups = new CopyOnWriteArrayList<>();
   private final SessionSubscriptions sessions = new SessionSubscriptions();
   private volatile BatchSlicer slicer = BatchSlicer.EMPTY;
@@ -102,7 +93,6 @@ public final class ChangeFeed implements History {
   public void appendBatch(ChangeBatch batch) {
     if (batch.hasCommits()) {
       recentBatches.addBatch(batch);
-      timeline.recordRevision(batch.getBaseRevision(), getNanoTime());
       appendedBytes += batch.getBytes().length;
       head = new Head(batch.getRevision(), batch.getHistoryHash());
       sessions.notifySubscriptions(batch);
@@ -287,11 +277,6 @@ public final class ChangeFeed implements History {
   /** Returns the batch after {@code afterRevision} if it is in memory, even if it is compacted. */
   public @Nullable ChangeBatch findRecentBatch(long afterRevision) {
     return recentBatches.findBatchAfter(afterRevision);
-  }
-
-  /** Returns whether the batches after {@code revision} are exempt from {@link #getBudget}. */
-  boolean isRecent(long revision) {
-    return timeline.isRecent(revision, getNanoTime());
   }
 
   BandwidthBudget getBudget() {

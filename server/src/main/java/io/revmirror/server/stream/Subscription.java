@@ -29,7 +29,7 @@ public final class Subscription {
   private static final int READS_PER_HOLD = 32;
 
   /** A subscriber that is catching up yields the loop to the others after this much. */
-  static final int MAX_BYTES_PER_TASK = 256 << 10;
+  private static final int MAX_BYTES_PER_TASK = 256 << 10;
 
   /** Below the time after which a mirror leaves a silent node. */
   private static final long MAX_BUDGET_DELAY_NANOS = MILLISECONDS.toNanos(100);
@@ -300,7 +300,7 @@ public final class Subscription {
   /** Delays only a subscriber whose lag is shrinking, so that no budget prevents catching up. */
   private long reserveBudget(int byteCount) {
     long lagRevisions = feed.getRevision() - revision;
-    if (byteCount == 0 || lagRevisions >= minLagRevisions || feed.isRecent(revision)) {
+    if (byteCount == 0 || lagRevisions >= minLagRevisions) {
       return 0;
     }
     minLagRevisions = lagRevisions;
