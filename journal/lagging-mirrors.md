@@ -77,13 +77,15 @@ With `NONE,28,30,0,0` the links are close to the compressed stream, and all thre
 
 ## Why the changes were removed
 
-All runs above had at most one lagging mirror for each client loop, which hid the cost of a compression for each. A model testing the changes gave each node one client loop and three processors,
+All runs above had at most eight lagging mirrors, which hid the cost of a compression for each. A model testing the changes gave each node one client loop and three processors,
 and paused 36 mirrors with TLS for 0.5 s, beside puts of 4 KB. Cells are the highest staleness and the commit p99 in ms, 3 to 6 s after the pause, of one run each.
 
 | Stream | Before | Changes 1 to 3 | With at most eight merged frames for each time that the connection is full (132d5dbf) |
 |---|---|---|---|
 | 12 MB/s | 109; 2.9 | 2,159; 65, with refused reads | 104; 2.8 |
 | 20 MB/s | 102; 41 | 1,502; 430 | 1,827; 56 |
+
+After the removal, one more run gave 104; 3.8 and 163; 133.
 
 Once the mirrors of a loop times the stream's rate exceed the speed of zstd, they all stay behind, and so all keep needing frames of their own. The limit of 132d5dbf removed that only at the lower rate.
 It also lost part of the gain: on the narrow link the highest staleness was 1,376 and 1,689 ms. That run began with a backlog from its warm-up, and failed 14 transactions.
