@@ -10,6 +10,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.grpc.Deadline;
 import io.revmirror.engine.ExpectedFailure;
+import io.revmirror.etcd.api.EncodedTxnResponse;
 import io.revmirror.etcd.api.LeaseGrantRequest;
 import io.revmirror.etcd.api.LockGrpc;
 import io.revmirror.etcd.api.LockRequest;
@@ -23,6 +24,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -122,6 +124,27 @@ class EtcdAbandonedLockCallTest {
 
     assertThatThrownBy(() -> abandoned.get(1, MINUTES))
         .hasMessageContaining("DEADLINE_EXCEEDED: etcdserver: request timed out");
+  }
+
+  /** The first refusal stands for one that is due to a token whose delivery was delayed. */
+  @Test
+  void refusedUnlockIsCheckedAgainWithTheTokenOfTheRefusal() {
+    AtomicInteger requestCount = new AtomicInteger();
+    cluster
+        .getStore()
+        .getNode(1)
+        .getService()
+        .join()
+        .setLeaderHandler(
+            (_, _) ->
+                CompletableFuture.completedFuture(
+                    EncodedTxnResponse.newBuilder()
+                        .setIsUnlockDelayed(requestCount.incrementAndGet() == 1)
+                        .build()
+                        .toByteArray()));
+
+    assertThat(startUnlock()).succeedsWithin(1, MINUTES);
+    assertThat(requestCount).hasValue(2);
   }
 
   /** A new leader knows no earlier {@code Lock} call, like this new server. */

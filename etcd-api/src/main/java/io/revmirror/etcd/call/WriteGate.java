@@ -104,6 +104,7 @@ final class WriteGate extends Http2FrameListenerDecorator {
   private final Queue<Ping> unacknowledgedPings = new ArrayDeque<>();
   private long acknowledgedPingNanos;
   private boolean hasAcknowledgedPing;
+  private boolean isPeriodicPingDue;
   private long pingIntervalNanos;
   private long lastRoundTripNanos;
 
@@ -155,9 +156,14 @@ final class WriteGate extends Http2FrameListenerDecorator {
     return arrival.stallNanos() > getTimeoutNanos(arrival, callContext) / 4;
   }
 
-  /** {@code sendNanos} may precede the current time, which only makes deadlines earlier. */
+  /**
+   * {@code sendNanos} may precede the current time, which only makes deadlines earlier. While a
+   * PING is in flight, this one waits for its acknowledgment. Calls count as delayed by a stall
+   * until a PING that was sent after it has been acknowledged.
+   */
   void sendPeriodicPing(long sendNanos) {
-    if (unacknowledgedPings.isEmpty()) {
+    isPeriodicPingDue = !unacknowledgedPings.isEmpty();
+    if (!isPeriodicPingDue) {
       sendPing(new Ping(sendNanos, true));
     }
   }
@@ -217,6 +223,9 @@ final class WriteGate extends Http2FrameListenerDecorator {
     }
     if (!pendingWrites.isEmpty()) {
       sendPingUnlessInFlight();
+    }
+    if (isPeriodicPingDue) {
+      sendPeriodicPing(ticker.nanoTime());
     }
     scheduleRefresh();
   }

@@ -152,13 +152,25 @@ final class LeaderWrites {
    */
   private CompletableFuture<EncodedTxnResponse> callLeader(
       LeaderRequest request, long maxResponseBytes, Deadline deadline, Context context) {
-    return store
-        .callLeader(
-            request.getClientId(),
-            request.toBuilder().setMaxResponseBytes(maxResponseBytes).build().toByteArray(),
-            Duration.ofNanos(deadline.timeRemaining(NANOSECONDS)),
-            context::isCancelled)
-        .thenCompose(this::completeReply)
+    byte[] requestBytes =
+        request.toBuilder().setMaxResponseBytes(maxResponseBytes).build().toByteArray();
+    Supplier<CompletableFuture<EncodedTxnResponse>> sender =
+        () ->
+            store
+                .callLeader(
+                    request.getClientId(),
+                    requestBytes,
+                    Duration.ofNanos(deadline.timeRemaining(NANOSECONDS)),
+                    context::isCancelled)
+                .thenCompose(this::completeReply);
+    return sender
+        .get()
+        // A token whose delivery was delayed makes the send time early. A refusal brings a new one.
+        .thenCompose(
+            response ->
+                response.getIsUnlockDelayed()
+                    ? sender.get()
+                    : CompletableFuture.completedFuture(response))
         .thenCompose(
             response -> {
               EtcdErrors.requireCondition(!response.getIsUnlockDelayed(), UNLOCK_DELAYED);

@@ -92,6 +92,20 @@ class WriteGateTest {
   }
 
   @Test
+  void callThatFollowsTheEndOfAStallByARoundTripCountsAsUndelayed() throws Http2Exception {
+    gate.setPingIntervalNanos(MILLISECONDS.toNanos(250));
+    for (; nowMillis < 2000; nowMillis += 250) {
+      gate.sendPeriodicPing(ticker.nanoTime());
+    }
+    acknowledgePing();
+    assertThat(gate.recordArrival().estimateSendNanos(true)).isLessThan(ticker.nanoTime());
+
+    acknowledgePing();
+
+    assertThat(gate.recordArrival().estimateSendNanos(true)).isGreaterThan(ticker.nanoTime());
+  }
+
+  @Test
   void clientThatReadsOnlyDuringCallsGetsItsWholeTimeout() throws Http2Exception {
     for (int callCount = 0; callCount < 2; callCount++) {
       gate.sendPeriodicPing(ticker.nanoTime());
