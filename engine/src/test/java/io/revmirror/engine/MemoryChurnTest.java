@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.revmirror.engine.store.OffHeapEngine;
 import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,19 +38,23 @@ class MemoryChurnTest {
     assertThat(reclaimAll().allocatedBytes()).isLessThan(early.allocatedBytes() * 11 / 10);
   }
 
+  /** Compaction would hide an allocator that does not coalesce, so its clock never advances. */
   @Test
   void memoryOfOneValueSizeServesOthers() {
-    int rowCount = 4000;
-    int maxValueBytes = 3000;
-    for (int round = 0; round < 30; round++) {
-      int valueBytes = random.nextInt(maxValueBytes);
-      publishEach(0, rowCount, _ -> history.commitPut(random.nextInt(rowCount), valueBytes));
-      // A compaction in progress holds both its old and its new regions, of 2 MiB each.
-      long maxDataBytes = (long) rowCount * maxValueBytes;
-      assertThat(engine.getMemoryUsage().reservedBytes()).isLessThan(2 * maxDataBytes);
-      assertThat(reclaimAll().reservedBytes()).isLessThan(maxDataBytes * 4 / 3);
-    }
-    history.getModel().assertMatches(engine.getWriterView());
+    engine.staggerCompaction(() -> 0, new SplittableRandom(1));
+    churnValueSizes(
+        maxDataBytes ->
+            assertThat(engine.getMemoryUsage().reservedBytes()).isLessThan(maxDataBytes * 3 / 2));
+  }
+
+  @Test
+  void compactionBoundsMemoryWhileValueSizesChange() {
+    churnValueSizes(
+        maxDataBytes -> {
+          // A compaction in progress holds both its old and its new regions, of 2 MiB each.
+          assertThat(engine.getMemoryUsage().reservedBytes()).isLessThan(2 * maxDataBytes);
+          assertThat(reclaimAll().reservedBytes()).isLessThan(maxDataBytes * 4 / 3);
+        });
   }
 
   @Test
@@ -91,6 +96,18 @@ class MemoryChurnTest {
     long reservedBytes = reclaimAll().reservedBytes();
     publishEach(0, ROW_COUNT * 9 / 10, history::commitDelete);
     assertThat(reservedBytes - reclaimAll().reservedBytes()).isGreaterThan(500L * ROW_COUNT);
+    history.getModel().assertMatches(engine.getWriterView());
+  }
+
+  /** Writes values of one size in each round, and passes the bound on their total to the check. */
+  private void churnValueSizes(LongConsumer roundCheck) {
+    int rowCount = 4000;
+    int maxValueBytes = 3000;
+    for (int round = 0; round < 30; round++) {
+      int valueBytes = random.nextInt(maxValueBytes);
+      publishEach(0, rowCount, _ -> history.commitPut(random.nextInt(rowCount), valueBytes));
+      roundCheck.accept((long) rowCount * maxValueBytes);
+    }
     history.getModel().assertMatches(engine.getWriterView());
   }
 
