@@ -111,6 +111,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bulk-throughput](bulk-throughput.md): Extract index keys off the core loop and keep more commits in flight; rarer checkpoints gain nothing.
 - [admission-by-backlog](admission-by-backlog.md): Only the clients with a backlog divide the leader's total. Six designs on separate machines, and fewer packets, which gained nothing.
 - [job-stalls](job-stalls.md): What delays transactions during an import, a build or an expiry wave. Step sizes and the pacer's rule do not.
+- [burst-costs](burst-costs.md): Fewer wake-ups do not shorten the burst. The load generator and the new leader compile in it.
 
 ## Mirrors and reads
 
@@ -131,7 +132,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [fleet-reads](fleet-reads.md): Copy only the value and descend once for short lookups; memory latency allows little more.
 - [read-path](read-path.md): Overlap the cache misses of several keys with `getAll` and `prefetch`, and allocate less.
 - [record-decoder](record-decoder.md): Decode common records with our own decoder, which leaves everything doubtful to Jackson.
-- [lagging-mirrors](lagging-mirrors.md): A mirror that is behind gets merged frames and unpaced recent history.
+- [lagging-mirrors](lagging-mirrors.md): Why mirrors fall behind a fast stream. Merged frames helped on a narrow link, overloaded nodes with many mirrors, and were removed.
 
 ## Client library
 
@@ -422,6 +423,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-rolled-back-majority-confirms-lost-revision](bug-rolled-back-majority-confirms-lost-revision.md): After a `recover` with an absent node and a rolled-back disk, a barrier confirms the revision of a lost commit. Open.
 - [bug-scan-conflicts-with-prefix-deletion](bug-scan-conflicts-with-prefix-deletion.md): A transaction that scanned from the first key conflicted with every prefix deletion.
 - [bug-schema-accepts-invalid-rows](bug-schema-accepts-invalid-rows.md): A schema accepted rows that its patterns or formats forbid.
+- [bug-sequential-unlock-is-refused](bug-sequential-unlock-is-refused.md): An etcd `Unlock` that was sent after a stall was refused as delayed.
 - [bug-server-early-signal](bug-server-early-signal.md): `server` exited with 1 and `CLOSED` on a SIGTERM while it parsed its options.
 - [bug-session-outcomes-unbounded](bug-session-outcomes-unbounded.md): The outcomes of closed clients grew until no node could download a checkpoint, and then until every checkpoint failed and filled the disk.
 - [bug-set-removal-misses-element](bug-set-removal-misses-element.md): `removeFromSet` succeeded and the element stayed.
