@@ -184,6 +184,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [review](review.md): Use the product from its documents alone; a change of the wire format must raise the protocol version.
 - [manual](manual.md): Users' pages say what to do, the archive ships what they link to, and tests check every link.
 - [simplification](simplification.md): What was removed to make the product smaller, and what was tried and kept.
+- [churn-test-without-compaction](churn-test-without-compaction.md): A replaced test of the allocator had become weaker, and runs without compaction instead.
 
 ## Measurements
 

@@ -65,11 +65,33 @@ In a second overload, on a slower leader, `a` and `b` committed 30,100 and 28,00
 - **Four mirrors 30 ms away at 25,000:** the wait was 0.1 to 0.2 ms under all six designs, since those mirrors' many requests earned them a proportional share. The median second had 156 to 209 ms, against a bound of 72.
   That tail is their retries: [a slow client gets no retry lock](slow-lease-holders.md), to protect the others. 327 of their transactions ended with `CONFLICT`.
 - **The burst,** with 30 mirrors on 24 of 32 cores, and eight bursts after a first one: the worst second had 143 and 158 ms with `a`, 163 and 199 with `b`, 233 and 204 with `u`, and 179 and 177 with a floor of a half.
-HOT
+- **A hot entry,** in three alternated runs on 12 shared CPUs of `bench hot --mirrors 10 --rate 2000 --records 200000 --read-rate 2000 --reads count --entry-rows 1 --seconds 8 --warm-up-seconds 20 --cases overload,saturated,overload,guarded`. Every case had 2.0 attempts, and guarded writes kept their rate.
+
+  | Share of 1 / latency | a | b |
+  |---|---|---|
+  | Saturated | 0.99, 0.92, 0.98 | 0.95, 0.98, 0.88 |
+  | Ten times the load, cold | 0.61, 0.53, 0.63 | 0.72, 0.49, 0.57 |
+  | The same again | 0.86, 0.88, 0.83 | 0.95, 0.92, 0.87 |
+
+### Just below the peak: a real trade-off
+
+In [the first run at full size](time-at-full-size.md#the-speed-work-of-070), `b` removed the window's wait at 50,000 a second, and the p99 stayed: an attempt rose past the 20 ms at which the hot keys saturate.
+A queue before the window delays no turn on a hot key, and one inside the store delays them all. So we built `d`: only a client with a backlog gets the share of `b`, and the others keep that of `a`.
+[`backlog-variants.patch`](patches/backlog-variants.patch), on 05b9079d, at 55,000 a second, with four slots of 12 s for each, in this order. Two mirror machines were short of processors.
+
+| | a | b | d | d, without [the peer loop](peer-socket-loop.md) |
+|---|---|---|---|---|
+| Commits a second, of 60,500 offered | 55,300 | **58,000** | 56,700 | 54,900 |
+| An attempt's latency, ms | **15** | 25 | 20 | 19 |
+| Mean wait for the window; for a retry lock | 347; 39 | 246; 167 | 213; 128 | 342; 129 |
+| The median second's p99 | failed | **2,982** | 4,383 | failed |
+
+Queues carried over between the slots. In the quietest cycle only `d` drained the lock queues, to a p99 of 84 to 440 ms, against 1,300 to 2,200 with `b` and up to 5,100 with `a`.
+But with `d` a client that stays slow loses its share whenever it has caught up, and must build a backlog again: the simulator's slow client took 1.2 s for a path of 0.6 s, and under 1 s with `b`.
 
 ## Decision
 
-`b`. It measures no delay and has no controller: in an overload it is the rule of 0.6.0, and below that no client is held to a share that the others do not use. It costs one byte in a request.
+`b`. It measures no delay and has no controller: in an overload it is the rule of 0.6.0, and below that no client is held to a share that the others do not use. It commits the most near the peak, where `d` may have the better tail; one noisy run did not outweigh that. It costs one byte in a request.
 `r` is the design that we had planned. It needs an estimate in the leader, cannot see a queue before the leader's socket, and removed less of the wait.
 
 With `b` alone, a fleet that is 100 ms away has a backlog after any stall, and then stays at 10,000 a second. So a client also multiplies its share by its *fastest* commit over 10 ms. Unlike `c`, that factor cannot rise with a queue.
@@ -90,4 +112,6 @@ It is not adopted. At 70,000 the leader's core loop ran for 82% of the time, a f
 
 ## What remains
 
+- Near the peak, `b` lets an attempt take 4 to 10 ms longer than 0.6.0 does, which saturates hot keys sooner. `d` with a longer memory of a backlog is the next design to try.
+- In one pair of runs by a tester, an overload of blind increments committed 4 to 22% less than before; repetitions on busy processors reversed that. It has had no quiet comparison.
 - At the peak, about a quarter of the requests are conflicts, and the leader's core loop is the limit.

@@ -10,6 +10,6 @@ The next default read of that mirror, or of another, could lack it and the commi
 **Fix.** `Prober` records the revision of each refusal, which also covers a feed that ends with this error. A mirror raises the minimum when it first learns of the drop, and for each fresh read that it fails.
 Raising it at every refused probe was rejected: the other partial mirrors of the process would have to ask for a newer revision four times a second.
 
-**Cost.** Default and stale reads of that mirror fail as soon as it knows of the drop, if its copy precedes it. They continued for up to 2 s, or for the caller's bound.
+**Cost.** Once that mirror knows of the drop, its default and stale reads wait for up to 2 s and then fail with `STALE`, if its copy precedes the drop. They continued for up to 2 s, or for the caller's bound.
 
 **Tests.** `RevealedRevisionTest.droppedKeyspaceOfAMirrorRaisesTheMinimumRevision` and `unknownKeyspaceOfAMirrorRaisesTheMinimumRevision`.
