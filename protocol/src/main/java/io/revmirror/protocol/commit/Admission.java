@@ -12,8 +12,8 @@ import io.revmirror.protocol.WireVersion;
  *     window, or uses half of a smaller limit of its own. Only such a client has its window
  *     adjusted, and is sent {@link CommitDeferred}.
  * @param hasBacklog whether the sender's window is too small for its load, so that its transactions
- *     keep waiting. Only such clients divide the leader's total. Before 0.7.0 it is not sent, and
- *     equals {@code isBusy}.
+ *     keep waiting. It then gets a larger share. Before 0.7.0 it is not sent, and equals {@code
+ *     isBusy}.
  */
 public record Admission(long deadlineNanos, boolean isBusy, boolean hasBacklog) {
   /** Below the smallest window, so that deferred commits without a notice never fill one. */

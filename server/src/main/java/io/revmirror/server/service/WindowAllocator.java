@@ -9,14 +9,14 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Divides a fixed number of transactions among the clients that have a backlog. If the store is
- * overloaded, all of them have one, and the total bounds every queue between a body and its
- * visibility, and with it the age of reads. If only some clients are slow or distant, they have the
- * total to themselves, because the others need no limit to keep up. The size does not depend on any
- * measured delay. A client may use less of it. Thread-safe.
+ * Divides a fixed number of transactions among the busy clients. That bounds every queue between a
+ * body and its visibility, wherever the bottleneck is, and with it the age of reads. The size does
+ * not depend on any measured delay. A client may use less of it. Thread-safe.
  *
- * <p>Each busy client gets an equal share, or its share of the previous interval's requests if that
- * is larger. So a batch job is not held to the rate of one mirror. See
+ * <p>A client that keeps up gets an equal share. One with a backlog shares the total only with the
+ * others that have one: a few slow clients get what they need, and in an overload all are equal
+ * again. A client gets its share of the previous interval's requests if that is larger, so a batch
+ * job is not held to the rate of one mirror. The shares sum to less than three times the total. See
  * journal/admission-by-backlog.md.
  */
 final class WindowAllocator {
@@ -39,8 +39,12 @@ final class WindowAllocator {
       totalCount++;
     }
 
-    int getBackloggedClientCount() {
-      return backloggedClientIds.size();
+    boolean hasBacklog(long clientId) {
+      return backloggedClientIds.contains(clientId);
+    }
+
+    int countClients(boolean backloggedOnly) {
+      return backloggedOnly ? backloggedClientIds.size() : countsByClientId.size();
     }
 
     int computeProportionalShare(long clientId) {
@@ -62,10 +66,12 @@ final class WindowAllocator {
       interval = currentInterval;
     }
     currentCounts.addRequest(busyClientId, hasBacklog);
-    int backloggedClientCount =
-        Math.max(
-            previousCounts.getBackloggedClientCount(), currentCounts.getBackloggedClientCount());
-    int equalShare = TOTAL_SIZE / Math.max(1, backloggedClientCount);
+    boolean hadBacklog =
+        previousCounts.hasBacklog(busyClientId) || currentCounts.hasBacklog(busyClientId);
+    int equalShare =
+        TOTAL_SIZE
+            / Math.max(
+                previousCounts.countClients(hadBacklog), currentCounts.countClients(hadBacklog));
     int share = Math.max(equalShare, previousCounts.computeProportionalShare(busyClientId));
     int step = Math.max(1, Integer.highestOneBit(share) / 4);
     return Math.clamp(share - share % step, CommitWindow.MIN_SIZE, CommitWindow.MAX_SIZE);

@@ -43,14 +43,27 @@ class WindowAllocatorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 512", "4, 256", "12, 80", "60, 16"})
-  void busyClientsThatKeepUpDoNotDivideTheTotal(int backloggedCount, int expectedSize) {
+  @CsvSource({"1, 512", "4, 256", "12, 80", "59, 16"})
+  void clientWithABacklogSharesTheTotalOnlyWithBackloggedClients(
+      int backloggedCount, int expectedSize) {
     for (int clientId = 0; clientId < 60; clientId++) {
       allocator.allocateWindow(clientId, clientId < backloggedCount, 0);
     }
 
-    assertThat(allocator.allocateWindow(0, backloggedCount > 0, 0)).isEqualTo(expectedSize);
-    assertThat(allocator.allocateWindow(59, backloggedCount == 60, 0)).isEqualTo(expectedSize);
+    assertThat(allocator.allocateWindow(0, true, 0)).isEqualTo(expectedSize);
+    assertThat(allocator.allocateWindow(59, false, 0)).isEqualTo(16);
+  }
+
+  @Test
+  void backlogCountsUntilTheEndOfTheNextInterval() {
+    allocator.allocateWindow(0, true, 0);
+    long secondIntervalNanos = MILLISECONDS.toNanos(250);
+    for (int clientId = 1; clientId < 60; clientId++) {
+      allocator.allocateWindow(clientId, false, secondIntervalNanos);
+    }
+
+    assertThat(allocator.allocateWindow(0, false, secondIntervalNanos)).isEqualTo(512);
+    assertThat(allocator.allocateWindow(0, false, 2 * secondIntervalNanos)).isEqualTo(16);
   }
 
   private void addBackloggedClients(int clientCount) {

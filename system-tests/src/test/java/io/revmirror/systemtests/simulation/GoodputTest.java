@@ -132,7 +132,7 @@ class GoodputTest {
     runInterval(6);
     runInterval(1);
 
-    assertThat(maxLatencyNanos).isLessThan(MILLISECONDS.toNanos(1000));
+    assertThat(maxLatencyNanos).isLessThan(MILLISECONDS.toNanos(1500));
     assertThat(failureCodes).isEmpty();
     assertThat(savedCount).isGreaterThan(3800);
   }

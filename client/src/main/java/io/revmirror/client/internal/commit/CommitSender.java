@@ -26,7 +26,7 @@ public final class CommitSender {
 
   private static final int INITIAL_WINDOW_SIZE = 32;
 
-  /** The floors of all clients with a backlog add up to at most 256 transactions, or 2 for each. */
+  /** The floors of all busy clients add up to at most 384 transactions, or 2 for each. */
   private static final int WINDOW_FLOOR_DIVISOR = 8;
 
   private final ClientContext context;
