@@ -109,7 +109,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [overload](overload.md): Granted retries overtake the queue, and a lasting backlog is refused. Flow control replaced the mechanism.
 - [bulk-pacing](bulk-pacing.md): Bulk jobs follow the mirrors' lag, within one window of bytes. Flow control replaced the mechanism.
 - [bulk-throughput](bulk-throughput.md): Extract index keys off the core loop and keep more commits in flight; rarer checkpoints gain nothing.
-- [admission-by-backlog](admission-by-backlog.md): Only the clients with a backlog divide the leader's total. Six designs on separate machines, and fewer packets, which gained nothing.
+- [admission-by-backlog](admission-by-backlog.md): A client with a backlog shares the leader's total only with others that have one. Seven designs on separate machines, and fewer packets, which gained nothing.
 - [job-stalls](job-stalls.md): What delays transactions during an import, a build or an expiry wave. Step sizes and the pacer's rule do not.
 - [burst-costs](burst-costs.md): Fewer wake-ups do not shorten the burst. The load generator and the new leader compile in it.
 
@@ -199,6 +199,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [cost-of-0.6.0](cost-of-0.6.0.md): Time the fixes and the restructuring of 0.6.0 together against 0.5.0.
 - [cost-of-0.7.0](cost-of-0.7.0.md): The burst and the peak rate before and after the fixes of 0.7.0.
 - [cost-of-0.5.0](cost-of-0.5.0.md): Time the fixes of 0.5.0 together against 0.4.0.
+- [speed-against-0.6.0](speed-against-0.6.0.md): The burst, the peak rate and a bulk job on 32 cores, alternated with 0.6.0.
 
 ## Bugs
 

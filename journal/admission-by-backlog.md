@@ -25,8 +25,9 @@ All need the 21 machines of [the main job](time-at-full-size.md#method), since t
 | k | Four times that |
 | u | Always 512, so only the client's latency rule limits it |
 | r | A bound on the requests inside the store: `a`, times the client's latency over the median time of a request in the leader (Little's law) |
-| **b** | 1,024 over the clients with a *backlog*: a transaction that has waited for 50 ms |
+| b | 1,024 over the clients with a *backlog*: a transaction that has waited for 50 ms |
 | c | `b`, times the client's latency over the fleet's median |
+| **d** | That of `b` for a client with a backlog, and that of `a` for the others. It came last. |
 
 ### Slow mirrors: the cause is confirmed
 
@@ -76,7 +77,7 @@ In a second overload, on a slower leader, `a` and `b` committed 30,100 and 28,00
 ### Just below the peak: a real trade-off
 
 In [the first run at full size](time-at-full-size.md#the-speed-work-of-070), `b` removed the window's wait at 50,000 a second, and the p99 stayed: an attempt rose past the 20 ms at which the hot keys saturate.
-A queue before the window delays no turn on a hot key, and one inside the store delays them all. So we built `d`: only a client with a backlog gets the share of `b`, and the others keep that of `a`.
+A queue before the window delays no turn on a hot key, and one inside the store delays them all. So we built `d`.
 [`backlog-variants.patch`](patches/backlog-variants.patch), on 05b9079d, at 55,000 a second, with four slots of 12 s for each, in this order. Two mirror machines were short of processors.
 
 | | a | b | d | d, without [the peer loop](peer-socket-loop.md) |
@@ -91,13 +92,18 @@ But with `d` a client that stays slow loses its share whenever it has caught up,
 
 ## Decision
 
-`b`. It measures no delay and has no controller: in an overload it is the rule of 0.6.0, and below that no client is held to a share that the others do not use. It commits the most near the peak, where `d` may have the better tail; one noisy run did not outweigh that. It costs one byte in a request.
+**We first chose `b` (721ec2db), and that was wrong.** Every comparison above switched designs under a standing queue, or had spare processors, and none showed its cost. Two comparisons with 0.6.0 did:
+
+- At 20 million rows and 50,000 a second, both runs of `b` saturated the hot keys for all mirrors, at a p99 of 3.5 s. The first run of `d` had 152 ms. [The runs](time-at-full-size.md#the-speed-work-of-070).
+- On 32 cores, [the burst](speed-against-0.6.0.md) had about twice the p99 of 0.6.0 in three of three pairs. A large window also raises the floor of the client's latency rule, which then never acts.
+
+So the design is `d`. A client that keeps up has the window of 0.6.0, and so has every client in an overload. It measures no delay, has no controller, and costs one byte in a request.
 `r` is the design that we had planned. It needs an estimate in the leader, cannot see a queue before the leader's socket, and removed less of the wait.
 
-With `b` alone, a fleet that is 100 ms away has a backlog after any stall, and then stays at 10,000 a second. So a client also multiplies its share by its *fastest* commit over 10 ms. Unlike `c`, that factor cannot rise with a queue.
+With that alone, a fleet that is 100 ms away has a backlog after any stall, and then stays at 10,000 a second. So a client also multiplies its share by its *fastest* commit over 10 ms. Unlike `c`, that factor cannot rise with a queue.
 It was not run on separate machines. In `WindowLimitTest`, a share of 16 at 100 ms carries about 1,500 calls a second instead of 160.
 
-`GoodputTest.slowClientKeepsUpBesideManyBusyOnes` has the slow client in the simulator. Its worst latency was 5.6 s before the change.
+`GoodputTest.slowClientKeepsUpBesideManyBusyOnes` has the slow client in the simulator. Its worst latency is 5.6 s with `a` and 1.2 s with `d`. The bound was 1 s for `b`, and is 1.5 s now.
 
 ## Fewer packets: no gain
 
@@ -112,6 +118,7 @@ It is not adopted. At 70,000 the leader's core loop ran for 82% of the time, a f
 
 ## What remains
 
-- Near the peak, `b` lets an attempt take 4 to 10 ms longer than 0.6.0 does, which saturates hot keys sooner. `d` with a longer memory of a backlog is the next design to try.
-- In one pair of runs by a tester, an overload of blind increments committed 4 to 22% less than before; repetitions on busy processors reversed that. It has had no quiet comparison.
+- A client that stays slow alternates between the two shares. A longer memory of its backlog was not tried.
+- The slow mirrors, the distant ones and the hot entry above were not run again with `d`.
+- In one pair of runs by a tester, an overload of blind increments committed 4 to 22% less with `b` than before; repetitions on busy processors reversed that. It has had no quiet comparison.
 - At the peak, about a quarter of the requests are conflicts, and the leader's core loop is the limit.
