@@ -94,8 +94,8 @@ But with `d` a client that stays slow loses its share whenever it has caught up,
 
 **We first chose `b` (721ec2db), and that was wrong.** Every comparison above switched designs under a standing queue, or had spare processors, and none showed its cost. Two comparisons with 0.6.0 did:
 
-- At 20 million rows and 50,000 a second, both runs of `b` saturated the hot keys for all mirrors, at a p99 of 3.5 s. The first run of `d` had 152 ms. [The runs](time-at-full-size.md#the-speed-work-of-070).
-- On 32 cores, [the burst](speed-against-0.6.0.md) had about twice the p99 of 0.6.0 in three of three pairs. A large window also raises the floor of the client's latency rule, which then never acts.
+- At 20 million rows and 50,000 a second, both runs of `b` saturated the hot keys for all mirrors, at a p99 of 3.5 s. `d` had 152 and 1,369 ms. [The runs](time-at-full-size.md#the-speed-work-of-070).
+- On 32 cores, [the burst](speed-against-0.6.0.md) had about twice the p99 of 0.6.0 in three of three pairs. The presumed cause: a large window also raises the floor of the client's latency rule, which then never acts.
 
 So the design is `d`. A client that keeps up has the window of 0.6.0, and so has every client in an overload. It measures no delay, has no controller, and costs one byte in a request.
 `r` is the design that we had planned. It needs an estimate in the leader, cannot see a queue before the leader's socket, and removed less of the wait.

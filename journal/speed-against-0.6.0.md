@@ -23,3 +23,22 @@ bin/revmirror bench bulk --mirrors 30 --read-rate 15000 --records 500000 --secon
 | p99 during the job, against 6.7 to 7.0 without | 16.0; 10.4; 11.2 | 9.9; 10.0; 13.4 |
 
 The peak rose by 7%, the bulk rate by 15%, and the capacity is 90,000 in all three runs. The burst became twice as slow, which is one reason why `b` was replaced.
+
+## The burst with the final window
+
+The same command, alternated four times with the product of 83289bb4, which has design `d`. Seven of the eight runs lost over 100 s to the host, and compare nothing. No answer was wrong.
+
+| | 0.6.0 | `d` |
+|---|---|---|
+| Time that the host withheld, s | 365; 135; 566; 228 | 165; 458; 501; **4** |
+| Failed transactions | 5,819; 0; 21,825; 0 | 0; 18,004; 16,043; **0** |
+| The worst second's p99 | failed; 1,549; failed; 2,311 | 1,686; failed; failed; **1,399** |
+
+A repetition on a quiet host, which withheld at most 24 s, failed nothing. **The burst is as slow as that of 0.6.0.**
+
+| | 0.6.0 | 83289bb4 |
+|---|---|---|
+| p99 | 1,343; 824; 1,189 | 1,495; 935; 1,066 |
+| The worst second's p99 | 1,853; 1,168; 1,628 | 1,878; 1,365; 1,546 |
+
+The peak rate and the bulk job were not timed again with `d`.

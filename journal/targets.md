@@ -6,6 +6,20 @@
 transactions through bulk jobs, deploys and failovers, and we judge each release against them. This entry has the targets, the verdicts and the runs that
 [the manual](../docs/performance.md) no longer shows. [Benchmarks](../docs/benchmarks.md) defines the workloads; commands below follow `bin/revmirror bench`.
 
+## Verdicts on 0.7.0
+
+This release pursued five targets, and **meets none of them in every run**. The runs are in [time-at-full-size](time-at-full-size.md#the-speed-work-of-070) (Separate) and [speed-against-0.6.0](speed-against-0.6.0.md) (Local).
+
+| Id | Target | Measured | What stands in the way |
+|---|---|---|---|
+| T2 | Separate, 25,000 a second: twice the bound, and no failure | 2.3 and 3.1 times, and no failure; 0.6.0 had 2.4, 7.4 and 3.2 | The network's tail, and the slowest machines' wake-ups |
+| T18 | Nothing is refused below 90% of the peak. Above it no read is refused beside an idle core, and the p99 is back within a second. | At two thirds of the peak, one run failed nothing, and one 4 transactions and over 1% of the direct writes. No read was refused in two runs. The first second after the overload is not measured. | Hot keys; [the processors of the slowest mirrors, or a narrow link](lagging-mirrors.md) |
+| T6 | The burst: no second above 300 ms | [1,365 to 1,878 ms](speed-against-0.6.0.md#the-burst-with-the-final-window); 0.6.0 had 1,168 to 1,853 | [Compilation in the load generators and the new leader, on a saturated machine](burst-costs.md) |
+| T10 | 100,000 bulk rows a second at 1.5 times the p99 | 44,700 to 48,400 at 1.4 to 1.9 times. Builds and expiry were not timed at full size. | [2.1 to 2.5 µs a row in every replica](cheaper-apply.md); [stalls](job-stalls.md) |
+| T2 | 8 mirrors: a capacity of 120,000 | 90,000; a peak of 117,000 to 118,000 | [The core loop](core-loop-profile.md), whose profile is flat |
+
+Of the figures to hold, T1 had 1.5 and 1.7 times the bound, and 1.9 and 1.8 after the overload. A mirror's reads and memory are unchanged within the noise. T9 and three cases of T12 held with [design `b`](admission-by-backlog.md), and were not run again. The runs of T11 failed nothing, but were too noisy for a ratio.
+
 ## Verdicts on 0.6.0
 
 The runs are in [speed-against-0.5.0](speed-against-0.5.0.md) (Local), [time-at-full-size](time-at-full-size.md#the-release-of-060) (Separate) and [sizing](sizing.md). The last column links the bound, the remaining cost and the attempts.

@@ -219,4 +219,45 @@ No transaction failed, no read was refused, and no mirror reloaded. 0.5.0 was no
 
 ## The speed work of 0.7.0
 
-The runs are in progress.
+The question: has the tail fallen against 0.6.0, and do mirrors keep reading in an overload? The same 21 VMs made all seven runs, in the order of the rows, each on a new cluster with trained AOT caches. They were not selected.
+
+```sh
+fleet --mirrors 60 --records 20000000 --rate 6000,25000,50000,150000,6000 --warm-up-seconds 75 --seconds 30
+```
+
+`b` and `d` are the [designs of the window](admission-by-backlog.md); `d` is the one in 0.7.0. The first `b` is 4c8d3722, which also has the [merged frames](lagging-mirrors.md) that were removed, the second is ae43fdda, and `d` is the product of 83289bb4.
+Cells are the p99 / its bound in ms. No run had a wrong answer or a leader change. We stopped the second run of 0.6.0 before its final comparison with the model, which lost its traces, and one more of 0.6.0 during its load.
+
+| Run | 6,000 | 25,000 | 50,000; failed transactions | 150,000: committed; propagation p99; refused reads | 6,000 again |
+|---|---|---|---|---|---|
+| 0.6.0 | 15 / 10 | 36 / 15 | 3,372 / 23; 0 | 69,900; 555; 0 | 23 / 14 |
+| `b` | 20 / 13 | 48 / 17 | 3,462 / 19; 1,594 | 72,700; 5,478; 206 | 22 / 11 |
+| 0.6.0 | 15 / 8.2 | 163 / 22 | failed / 25; about 80,000 by its rate | 77,400; 30,149; 68,953 | 54 / 23 |
+| `b` | 16 / 10 | 39 / 12 | 3,563 / 22; 1,721 | 81,400; 7,797; 23,653 | 17 / 8.1 |
+| **`d`** | 19 / 13 | 30 / 13 | **152** / 13; 0 | 77,600; 1,698; 0 | 15 / 7.8 |
+| 0.6.0 | 12 / 7.1 | 35 / 11 | failed / 24; 52,131 | 75,400; 8,607; 0 | 42 / 18 |
+| **`d`** | 17 / 9.9 | 63 / 20 | **1,369** / 23; 4 | 74,300; 527; 0 | 31 / 18 |
+
+**The tail at 50,000 has fallen in both runs of `d`; nothing else is shown to differ.** The first of them had the quietest hosts. In the second, one mirror machine lost 2.6 cores, and over 1% of the direct writes failed at 50,000, as in the last run of 0.6.0.
+The peak on these machines is unchanged within the noise.
+
+### Where the time goes with `d`
+
+Pairs are the two runs. Stages are medians, and those of the slowest 1% are means, in ms.
+
+| Phase | Took | Limit | Where the time went | Why the last were last |
+|---|---|---|---|---|
+| Load | 73 and 92 s; 0.6.0 took 91 to 100 | 52 s | Not analyzed | |
+| Start 60 cold mirrors | 72 and 80 s; 0.6.0 took 73 and 84 | 28 s | Not analyzed | |
+| 6,000 a second | p50 4.6 and 5.5 | The bound: 1.5 and 1.7 times | Network 2.6 and 3.3. The leader had 4 idle cores, and mirror machines 5 to 6. | Network 15 and 12 |
+| 25,000 | p50 7.3 and 11 | 2.3 and 3.1 times | Network 4.7 and 7.2. The leader had 3 idle cores. A mirror's loop took 0.32 core. | Network 23 and 35; the mirror's queue and wake-up 10 and 14; retry lock 5 and 30; **window under 1 and 3** |
+| 50,000 | p50 13 and 31 | 11 and 60 times | Network 8.0 and 11. The leader's client loops ran on 1.3 to 1.5 cores and waited for 0.9, beside 2 idle ones. | First run: window 195. Second run: retry lock 1,659, window 35. With 0.6.0: window 4,143 and 6,503 |
+| 150,000 | 77,600 and 74,300 committed | | The window. The leader's core loop ran for 90%, polling included, and a mirror's loop took 0.6 core, or up to 0.8. | The window, until the timeout |
+
+### What stands in the way
+
+- **At 25,000, the network's tail and the slowest machines' wake-ups.** The window's wait is gone from it.
+- **At 50,000, the hot keys.** Their turn is an attempt, and an attempt's network stage grows from 3 to between 8 and 11 ms with the load. [Fewer request packets](admission-by-backlog.md#fewer-packets-no-gain) did not shorten it.
+- **Lagging mirrors lack a processor.** In the second run of 0.6.0, two mirror machines received 8 and 16% fewer bytes than the rest during the overload. Each had 0.9 idle cores; on one the four loops ran on 3.5 cores, and the other lost 2.6 to its host.
+  No follower sent over 164 MB/s. A commit costs such a loop 8 to 11 µs, so it cannot follow much above 80,000 a second, and the faster mirrors can commit more than that. [The cheaper apply](cheaper-apply.md) does not show in those loops: 0.60 to 0.61 core before, and 0.58 to 0.62 after.
+  That `d` refused no read in two runs is therefore no fix. Nothing slows commits for a lagging mirror.
